@@ -17,7 +17,9 @@ use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{ActiveController, Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
 use hawser_protocol::peer::control::{ClockReading, Registration, TimeReply, WitnessReport};
-use hawser_protocol::peer::status_query::{Overview, PartitionView, TopicSearch, TopicSummary};
+use hawser_protocol::peer::status_query::{
+    Busiest, Overview, PartitionView, TopicSearch, TopicSummary,
+};
 
 use crate::addresses::Addresses;
 use crate::counting::{Counting, Storing, can_count, can_store, last_structural, must_count};
@@ -296,6 +298,10 @@ impl Active {
         }
     }
 
+    pub fn busiest(&self, topic: Option<&str>) -> Busiest {
+        self.state_machine.busiest(topic)
+    }
+
     pub fn topics(&self, search: &TopicSearch) -> (Vec<TopicSummary>, usize) {
         overview::topic_summaries(self.state_machine.pending(), Some(search))
     }
@@ -427,7 +433,7 @@ impl Active {
             let answers = std::mem::take(&mut self.decided);
             self.held.push_back(Held { index, confirmation, answers });
         }
-        self.state_machine.pending().has_slice_due(takes_idle)
+        self.state_machine.has_slice_due(takes_idle)
     }
 
     /// Tells brokers what has been committed.

@@ -9,7 +9,9 @@ use hawser_model::{Instant, MetadataLogId, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::MetadataWait;
 use hawser_protocol::peer::control::{FromBroker, FromController, WitnessReport};
-use hawser_protocol::peer::status_query::{Overview, PartitionView, TopicSearch, TopicSummary};
+use hawser_protocol::peer::status_query::{
+    Busiest, Overview, PartitionView, TopicSearch, TopicSummary,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -136,6 +138,11 @@ impl Controller {
     /// The topics that match, and how many more do. `None` unless this controller is the active one.
     pub fn topics(&self, search: &TopicSearch) -> Option<(Vec<TopicSummary>, usize)> {
         Some(self.active.as_ref()?.topics(search))
+    }
+
+    /// The traffic of all topics, or of one. `None` unless this controller is the active one.
+    pub fn busiest(&self, topic: Option<&str>) -> Option<Busiest> {
+        Some(self.active.as_ref()?.busiest(topic))
     }
 
     /// A page of a topic's partitions. `None` unless this controller is the active one.

@@ -44,7 +44,8 @@ pub struct Settings {
     pub self_heal: bool,
     /// How long a broker may be away, or a disk stalled, before its replicas are rebuilt elsewhere.
     pub repair_grace: Duration,
-    /// Whether replicas are moved to fill new brokers and to relieve disks that are filling up.
+    /// Whether leaders and replicas are moved to even out the load, and to relieve disks that are
+    /// filling up.
     pub auto_balance: bool,
     /// How long the brokers and disks must have been unchanged before the balancer acts.
     pub balance_delay: Duration,
@@ -52,6 +53,10 @@ pub struct Settings {
     pub auto_leader_rebalance: bool,
     /// How long a preferred replica must have been in sync before it is given leadership again.
     pub leader_rebalance_delay: Duration,
+    /// The rack from which a partition is led, if it has a replica there. It saves producers in that
+    /// rack a hop between zones, but its brokers then serve all clients. So set it only where the
+    /// clients are in one rack. See journal/balance-by-traffic.md.
+    pub leader_rack: Option<String>,
     /// The most replicas that repair, draining and balancing fill on one disk at a time. Small
     /// replicas count for a fraction of one.
     pub moves_per_disk: u32,
@@ -68,7 +73,7 @@ pub struct Settings {
 hawser_model::dynamic_fields! {
     Settings, "controller": default_partitions, default_replication_factor, max_topics, max_replicas,
     max_replicas_per_broker, max_config_bytes, self_heal, repair_grace, auto_balance, balance_delay,
-    auto_leader_rebalance, moves_per_disk, moves_per_broker,
+    auto_leader_rebalance, leader_rack, moves_per_disk, moves_per_broker,
 }
 
 impl Default for Settings {
@@ -90,6 +95,7 @@ impl Default for Settings {
             balance_delay: Duration::from_secs(60),
             auto_leader_rebalance: true,
             leader_rebalance_delay: Duration::from_secs(5),
+            leader_rack: None,
             moves_per_disk: 2,
             moves_per_broker: 48,
             copyset_peers: 14,

@@ -16,6 +16,7 @@
 mod access;
 mod balance;
 mod brokers;
+mod busiest;
 mod configs;
 mod confirmed_times;
 mod controllers;
@@ -46,6 +47,7 @@ mod racks;
 mod relief;
 mod repair;
 mod replicas;
+mod replication_factor;
 mod reporter;
 mod resume;
 mod slow_disks;
@@ -56,6 +58,7 @@ mod tests;
 mod tiers;
 mod time;
 mod topics;
+mod traffic;
 mod unclean;
 
 use std::time::Duration;
@@ -65,6 +68,7 @@ use hawser_model::metadata::{Controller, Record};
 use hawser_model::{FeatureLevel, Instant, MetadataLogId, NodeId, Now};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, ClockReading, Heartbeat, Registration, TimeReply};
+use hawser_protocol::peer::status_query::Busiest;
 
 use self::access::change_access;
 use self::balance::Balancer;
@@ -161,7 +165,7 @@ impl StateMachine {
             log_starts,
             progress: ReplicaProgress::default(),
             repair: Repair::default(),
-            balancer: Balancer::default(),
+            balancer: Balancer::new(now),
             clocks,
             liveness_check: PeriodicTask { interval: LIVENESS_INTERVAL, due: now },
             position_noting: PeriodicTask { interval: POSITION_INTERVAL, due: now },
@@ -212,6 +216,7 @@ impl StateMachine {
         self.progress.uploads.insert(id, heartbeat.upload_lag.clone());
         self.progress.tunnels.insert(id, heartbeat.tunnels.clone());
         self.progress.take_reports(pending, id, &heartbeat.replicas);
+        self.balancer.meters.take_reports(pending.cluster(), &heartbeat.replicas);
         self.slow_disks.hear(id, &heartbeat.debts);
         if !self.sessions.was_sent_since_takeover(heartbeat) {
             return;
@@ -261,10 +266,24 @@ impl StateMachine {
         if self.leadership_pass.is_due(now) {
             leadership::elect_preferred_leaders(pending);
         }
+        self.balancer.meters.advance(now);
         if self.balance_pass.is_due(now) {
             self.balancer.run(pending, &self.progress);
         }
+        if !pending.has_backlog() {
+            self.balancer.plan_a_slice(pending);
+        }
         pending.take_decisions(wall)
+    }
+
+    /// Whether the next step has work to do, even if nothing happens before it.
+    pub fn has_slice_due(&self, takes_idle: bool) -> bool {
+        self.pending.has_slice_due(takes_idle)
+            || self.balancer.is_planning() && !self.pending.has_backlog()
+    }
+
+    pub fn busiest(&self, topic: Option<&str>) -> Busiest {
+        busiest::busiest(&self.pending, &self.balancer.meters, topic)
     }
 
     pub fn held_names(&mut self) -> &mut HeldNames {
@@ -301,7 +320,7 @@ impl StateMachine {
     }
 
     fn serve(&mut self, request: Request, heard: &HeardControllers) -> Reply {
-        let Self { pending, sessions, progress, disks, held_names, clocks, .. } = self;
+        let Self { pending, sessions, progress, disks, held_names, clocks, balancer, .. } = self;
         match request {
             Request::Barrier
             | Request::DescribeController
@@ -332,7 +351,8 @@ impl StateMachine {
                 Reply::Done
             }
             Request::Operate { operations, dry_run } => {
-                let mut operator = Operator { sessions, progress, disks, clocks, heard, dry_run };
+                let mut operator =
+                    Operator { sessions, progress, disks, clocks, balancer, heard, dry_run };
                 Reply::Plans(operator.operate(pending, &operations))
             }
             Request::ChangeAccess(lists) => {

@@ -28,6 +28,10 @@ pub fn bytes(count: u64) -> String {
     DecimalBytes(count).to_string()
 }
 
+pub fn rate(bytes_per_second: u64) -> String {
+    format!("{}/s", bytes(bytes_per_second))
+}
+
 /// Such as `1 topic` or `2 topics`.
 pub fn count(number: impl Display, noun: &str) -> String {
     let number = number.to_string();

@@ -47,11 +47,13 @@ pub enum Kind {
     Number(RangeInclusive<u64>),
     /// A count, or `none`.
     Limit,
+    /// Any word, or `none`.
+    Name,
     Milliseconds(RangeInclusive<u64>),
     TopicDefault(&'static TopicSetting),
 }
 
-const OF_NODES: [(&str, Option<&str>, Kind); 22] = [
+const OF_NODES: [(&str, Option<&str>, Kind); 23] = [
     (LOG_LEVEL, None, Kind::LogLevel),
     ("clients.max_connections", Some("max.connections"), COUNT),
     ("clients.max_connections_per_address", Some("max.connections.per.ip"), Kind::Limit),
@@ -80,6 +82,7 @@ const OF_NODES: [(&str, Option<&str>, Kind); 22] = [
     ("controller.auto_balance", None, Kind::Switch),
     ("controller.balance_delay", None, Kind::Milliseconds(0..=YEAR_MS)),
     ("controller.auto_leader_rebalance", Some("auto.leader.rebalance.enable"), Kind::Switch),
+    ("controller.leader_rack", None, Kind::Name),
     ("controller.moves_per_disk", None, Kind::Number(1..=10_000)),
     ("controller.moves_per_broker", None, Kind::Number(1..=10_000)),
 ];
@@ -165,6 +168,10 @@ impl DynamicSetting {
             Kind::Number(range) => within(range, quantity(given), "a whole number", ""),
             Kind::Limit if given == "none" => Ok(UNLIMITED.to_string()),
             Kind::Limit => within(&(1..=UNLIMITED), quantity(given), "none, or", ""),
+            Kind::Name if given.is_empty() || given.contains(char::is_control) => {
+                Err("a name, or none".to_owned())
+            }
+            Kind::Name => Ok(given.to_owned()),
             Kind::Milliseconds(range) if name.ends_with(".ms") => {
                 within(range, given.parse().ok(), "a whole number", "")
             }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use hawser_model::NodeId;
 use hawser_model::Offset;
 use hawser_model::metadata::{Origin, Selection, Source};
-use hawser_protocol::peer::status_query::Usage;
+use hawser_protocol::peer::status_query::{Busiest, Usage};
 use hawser_storage::fs::Fault;
 use serde::{Deserialize, Serialize};
 
@@ -232,6 +232,9 @@ pub struct UsageReport {
     pub usage: Usage,
     /// The traffic of these brokers is missing.
     pub silent: Vec<NodeId>,
+    /// `None` if no controller has answered, or the cluster is still at feature level 5.
+    #[serde(default)]
+    pub busiest: Option<Busiest>,
 }
 
 /// A new disk, or the folder of a failed one that has been repaired or replaced.

@@ -251,6 +251,10 @@ impl StatusCollector {
                 let (topics, left_out) = found.await??;
                 Answer::Topics { topics, left_out }
             }
+            Question::Busiest { topic } => {
+                let found = controller.as_ref()?.inspect(move |it| it.busiest(topic.as_deref()));
+                Answer::Busiest(found.await??)
+            }
             Question::BrokerStats { seconds } => Answer::BrokerStats(self.recorder.stats(seconds)),
             Question::Groups => within_one_answer(self.own_groups().await?),
             Question::Extents(ids) => {

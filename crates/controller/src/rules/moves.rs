@@ -96,7 +96,8 @@ fn take_target(partition: &mut Partition, environment: &impl Environment) {
     if partition.leader.is_some_and(|leader| !moving.target.contains(&leader)) {
         let successors = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
         let successor = successors.min_by_key(|it| {
-            let is_free_choice = moving.reason != MoveReason::Requested;
+            let is_free_choice =
+                !matches!(moving.reason, MoveReason::Requested | MoveReason::Balance);
             (environment.lacks_token_keys(it), is_free_choice.then(|| environment.leader_count(it)))
         });
         set_leader(partition, Some(successor.expect("enough of the target is in sync").id));

@@ -1,94 +1,218 @@
-//! Evens out the load on brokers, and on the disks of each.
+//! Decides when to even out the brokers, the disks and the leaders. The [`planner`] decides how.
 //!
 //! # Invariant
 //!
-//! A move leaves its target no more loaded than its source, so each one lowers the sum of the
-//! squares of the loads, and balancing terminates. It starts at a wide difference in load and stops
-//! at a narrow one, so that ordinary drift does not trigger it.
+//! Unasked, it plans only when the brokers and disks have been unchanged for `balance_delay`, and no
+//! more pressing move is under way. A plan is dropped as soon as that ends, and is never saved: the
+//! next one begins from wherever the replicas are.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+mod bins;
+mod changes;
+mod forecast;
+mod goal;
+mod layout;
+mod offers;
+mod planner;
+#[cfg(test)]
+mod rig;
+mod survey;
+#[cfg(test)]
+mod tests;
 
-use hawser_model::metadata::{Broker, MoveReason};
-use hawser_model::{Instant, NodeId, PartitionId};
-use hawser_protocol::peer::admin::Place;
+use std::time::Duration;
 
-use super::leadership::even_out_preference;
-use super::mover::{Mover, Queue, staying_brokers, target_places};
+use hawser_model::metadata::MoveReason;
+use hawser_model::{Instant, PartitionId};
+use hawser_protocol::peer::admin::Plan;
+
+use self::changes::{Change, changes_in};
+use self::forecast::Forecast;
+pub use self::forecast::LONGEST_FORECAST;
+use self::survey::Planning;
+use super::leadership::{elect_preferred, may_elect_preferred};
+use super::mover::{Mover, Obstacle, Queue};
 use super::pending::PendingImage;
-use super::placement::healthy_disks;
 use super::progress::ReplicaProgress;
-use super::racks::in_rack_of;
-use super::relief::{COMFORTABLE_PERCENT, relieve_filling_disks};
+use super::relief::relieve_filling_disks;
 use super::spread::restore_spread;
+use super::traffic::Meters;
 use crate::notes::Note;
 
-/// How many of the heaviest and of the lightest bins are tried in pairs before their group is left
-/// as it is.
-const EXTREMES_TRIED: usize = 4;
-/// Finding the replicas that may go from one bin to another is the costly part, so several go at
-/// once.
-const MOVES_PER_PAIRING: usize = 16;
-/// Bounds the work of one pairing.
-const OFFERS_COMPARED: usize = 2048;
-/// Bounds the work of one balancing pass.
+/// Bounds the work of one pass, and the elections that clients meet at once.
 const MOVES_PER_PASS: usize = 256;
+/// What has not been started of a plan by then is planned again, from newer loads.
+const PLAN_LIFETIME: Duration = Duration::from_secs(600);
+/// A forecast that nobody has fetched in this time is dropped.
+const FORECAST_LIFETIME: Duration = Duration::from_secs(2);
+/// A request waits for this many slices of its forecast. If there are more, it must be repeated.
+const SLICES_AWAITED: usize = 3;
+/// After a plan that has found nothing, the next waits a second for each so much of its work. That keeps
+/// goals which are out of reach from taking over a hundredth of a core.
+const WORK_PER_SECOND_OF_REST: u64 = 2_000_000;
 
-/// The tolerated difference between the heaviest and the lightest load, in percent of the mean.
-#[derive(Clone, Copy)]
-pub struct Tolerance {
-    brokers: u64,
-    disks: u64,
-}
-
-impl Tolerance {
-    const AT_REST: Self = Self { brokers: 35, disks: 60 };
-    pub const AT_WORK: Self = Self { brokers: 10, disks: 15 };
-}
-
-#[derive(Default)]
 pub struct Balancer {
-    is_at_work: bool,
+    pub meters: Meters,
     rested_at: Instant,
+    /// No plan is begun unasked before this, unless the brokers change.
+    next_plan: Instant,
+    work: Option<Work>,
+    /// [`PendingImage::revision`] when the last whole plan began, if there was no traffic.
+    found_even_at: Option<u64>,
+    /// The partitions whose changes have been started, until their preferred replicas lead.
+    started: Vec<PartitionId>,
+    forecast: Option<Forecast>,
     next_to_spread: PartitionId,
 }
 
-/// A unit whose load is balanced against others: all of a broker's healthy disks, or one disk.
-struct Bin {
-    broker: NodeId,
-    disks: Vec<Place>,
+/// One plan, from its making until all its changes have been started.
+struct Work {
+    began: Instant,
+    revision: Option<u64>,
+    is_asked: bool,
+    planning: Option<Planning>,
+    changes: Vec<Change>,
+    has_started_any: bool,
+    /// Whether it was cut short, or has had to drop a change.
+    is_incomplete: bool,
 }
 
 impl Balancer {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            meters: Meters::new(now),
+            rested_at: Instant::default(),
+            next_plan: now,
+            work: None,
+            found_even_at: None,
+            started: Vec::new(),
+            forecast: None,
+            next_to_spread: PartitionId::default(),
+        }
+    }
+
     pub fn run(&mut self, pending: &mut PendingImage, progress: &ReplicaProgress) {
-        let (now, was_asked) = (pending.now(), pending.notes().is_rebalancing());
+        let (now, is_asked) = (pending.now(), pending.notes().is_rebalancing());
+        self.forecast
+            .take_if(|it| matches!(*it, Forecast::Made(at, _) if now - at > FORECAST_LIFETIME));
+        self.hand_over_leadership(pending);
         let is_spreading =
-            (was_asked || pending.settings().self_heal) && self.spread_over_racks(pending);
-        let delay = pending.settings().balance_delay;
+            (is_asked || pending.settings().self_heal) && self.spread_over_racks(pending);
+        let (delay, changed_at) = (pending.settings().balance_delay, pending.brokers_changed_at());
+        let is_calm = now - changed_at >= delay;
         let is_due = pending.settings().auto_balance && now - self.rested_at >= delay;
-        if !was_asked && !is_due {
+        let may_even_out = !is_spreading
+            && (is_asked || is_due && is_calm && !has_more_pressing_moves(pending, progress));
+        self.work.take_if(|it| {
+            let is_outdated = changed_at > it.began || now - it.began > PLAN_LIFETIME;
+            !may_even_out || is_outdated || it.is_asked != is_asked
+        });
+        if !is_asked && !is_due {
             return;
         }
-        let is_at_work = was_asked || self.is_at_work;
-        let tolerance = if is_at_work { Tolerance::AT_WORK } else { Tolerance::AT_REST };
-        let is_calm = now - pending.brokers_changed_at() >= delay;
-        let may_even_out =
-            !is_spreading && (was_asked || is_calm && !has_more_pressing_moves(pending, progress));
         let mut mover = Mover::new(pending, Queue::Background);
         // A disk goes on filling even while brokers are coming and going, so this does not wait for
         // the cluster to settle.
         relieve_filling_disks(&mut mover, MOVES_PER_PASS);
-        if may_even_out {
-            even_out_everything(&mut mover, tolerance, MOVES_PER_PASS);
+        let is_relieving = mover.has_been_busy();
+        let is_even = may_even_out && self.even_out(&mut mover);
+        if is_relieving || is_spreading {
+            return;
         }
-        let has_more_to_do = is_spreading || mover.has_been_busy();
-        self.is_at_work = has_more_to_do || has_moves_for(pending, MoveReason::Balance);
-        if !self.is_at_work {
-            // If brokers changed recently, the next pass is due as soon as `balance_delay` has
-            // passed since then.
-            self.rested_at = if is_calm { now } else { pending.brokers_changed_at() };
-            if was_asked {
-                pending.note(Note::Rebalancing(false));
+        if is_even && is_asked {
+            pending.note(Note::Rebalancing(false));
+        }
+        if is_even {
+            self.rested_at = if is_calm { now } else { changed_at };
+        } else if !is_calm && !is_asked {
+            // The next pass is due as soon as `balance_delay` has passed since the change.
+            self.rested_at = changed_at;
+        }
+    }
+
+    /// Begins a plan, or starts more of its changes. True once they have ended, and no more are needed.
+    fn even_out(&mut self, mover: &mut Mover) -> bool {
+        let is_asked = mover.pending.notes().is_rebalancing();
+        let Some(work) = &mut self.work else {
+            let revision = Some(mover.pending.revision()).filter(|_| self.meters.busy().len() == 0);
+            let is_resting = mover.pending.now() < self.next_plan
+                && mover.pending.brokers_changed_at() < self.rested_at;
+            if !is_asked && (is_resting || revision.is_some() && revision == self.found_even_at) {
+                return true;
+            }
+            self.work = Some(Work {
+                began: mover.pending.now(),
+                revision,
+                is_asked,
+                planning: Some(Planning::begin(mover.pending, is_asked)),
+                changes: Vec::new(),
+                has_started_any: false,
+                is_incomplete: false,
+            });
+            return false;
+        };
+        work.changes.retain(|change| {
+            let has_room = mover.started.len() < MOVES_PER_PASS;
+            let outcome = if has_room { change.start(mover) } else { Err(Obstacle::Busy) };
+            self.started.extend(outcome.is_ok().then_some(change.id));
+            work.has_started_any |= outcome.is_ok();
+            work.is_incomplete |= outcome == Err(Obstacle::Nowhere);
+            outcome == Err(Obstacle::Busy)
+        });
+        let is_moving =
+            !self.started.is_empty() || has_moves_for(mover.pending, MoveReason::Balance);
+        if work.planning.is_some() || !work.changes.is_empty() || is_moving {
+            return false;
+        }
+        self.found_even_at = work.revision.filter(|_| !work.is_incomplete);
+        self.work.take().is_some_and(|it| !(it.is_incomplete && it.has_started_any))
+    }
+
+    /// Whether [`Self::plan_a_slice`] has anything to do.
+    pub fn is_planning(&self) -> bool {
+        matches!(self.forecast, Some(Forecast::Making(..)))
+            || self.work.as_ref().is_some_and(|it| it.planning.is_some())
+    }
+
+    pub fn plan_a_slice(&mut self, pending: &PendingImage) {
+        if let Some(forecast @ Forecast::Making(..)) = &mut self.forecast {
+            forecast.advance(pending.now(), &mut self.meters);
+        } else if let Some(work) = &mut self.work
+            && let Some(planning) = &mut work.planning
+            && let Some(planner) = planning.advance(pending, &mut self.meters)
+        {
+            (work.changes, work.is_incomplete) =
+                (changes_in(&planner.layout), planner.is_cut_short());
+            let rest =
+                if work.changes.is_empty() { planner.work() / WORK_PER_SECOND_OF_REST } else { 0 };
+            self.next_plan = pending.now() + Duration::from_secs(rest);
+            work.planning = None;
+        }
+    }
+
+    /// What a rebalance would do. `None` if that is still being worked out.
+    pub fn forecast(&mut self, pending: &PendingImage) -> Option<Plan> {
+        if self.forecast.is_none() {
+            let forecast = self.forecast.insert(Forecast::begin(pending));
+            (0..SLICES_AWAITED).for_each(|_| forecast.advance(pending.now(), &mut self.meters));
+        }
+        match self.forecast.take_if(|it| matches!(it, Forecast::Made(..)))? {
+            Forecast::Made(_, plan) => Some(plan),
+            Forecast::Making(..) => None,
+        }
+    }
+
+    /// A plan counts on the preferred replicas, so they need not wait as they do after a failure.
+    fn hand_over_leadership(&mut self, pending: &mut PendingImage) {
+        let may_elect =
+            pending.settings().auto_leader_rebalance || pending.notes().is_rebalancing();
+        let has_ended =
+            |&mut id: &mut _| pending.cluster().partition(id).is_none_or(|it| it.moving.is_none());
+        for id in Vec::from_iter(self.started.extract_if(.., has_ended).take(MOVES_PER_PASS)) {
+            if may_elect
+                && pending.displaced().contains_key(&id)
+                && may_elect_preferred(pending, id)
+            {
+                elect_preferred(pending, id);
             }
         }
     }
@@ -117,112 +241,4 @@ fn has_more_pressing_moves(pending: &PendingImage, progress: &ReplicaProgress) -
         partition.moving.as_ref().is_some_and(|it| it.reason != MoveReason::Balance)
             && progress.stall_reason(pending, partition).is_none()
     })
-}
-
-pub fn even_out_everything(mover: &mut Mover, tolerance: Tolerance, most_moves: usize) {
-    let bin =
-        |it: &Broker| Bin { broker: it.id, disks: healthy_disks(mover.pending, it).collect() };
-    let brokers = mover.pending.cluster().brokers().map(|it| (it.rack.clone(), bin(it)));
-    let bins: Vec<_> = brokers.filter(|(_, bin)| !bin.disks.is_empty()).collect();
-    // Within a rack any move is allowed, so that is tried first.
-    let mut racks = BTreeMap::<_, Vec<_>>::new();
-    bins.iter().for_each(|(rack, bin)| racks.entry(rack).or_default().push(bin));
-    let everyone = (racks.len() > 1).then(|| bins.iter().map(|(_, bin)| bin).collect());
-    for group in racks.into_values().chain(everyone) {
-        even_out(mover, group, tolerance.brokers, most_moves);
-    }
-    for &(_, Bin { broker, ref disks }) in &bins {
-        let bins: Vec<_> = disks.iter().map(|&disk| Bin { broker, disks: vec![disk] }).collect();
-        even_out(mover, bins.iter().collect(), tolerance.disks, most_moves);
-    }
-    even_out_preference(mover, tolerance.brokers, most_moves);
-}
-
-fn even_out(mover: &mut Mover, bins: Vec<&Bin>, tolerance: u64, most_moves: usize) {
-    let mut bins: Vec<_> = bins.into_iter().map(|bin| (bin.level(mover.pending), bin)).collect();
-    let mean = bins.iter().map(|(level, _)| level).sum::<u64>() / bins.len() as u64;
-    let (gap, extremes, last) =
-        (mean / 100 * tolerance, EXTREMES_TRIED.min(bins.len()), bins.len() - 1);
-    while mover.started.len() < most_moves {
-        bins.sort_by_key(|&(level, _)| level);
-        let pairs = (0..extremes).flat_map(|light| (0..extremes).map(move |n| (last - n, light)));
-        let mut apart = pairs.filter(|&(heavy, light)| bins[heavy].0 > bins[light].0 + gap);
-        let Some((heavy, light)) =
-            apart.find(|&(heavy, light)| move_between(mover, bins[heavy].1, bins[light].1, mean))
-        else {
-            return;
-        };
-        [heavy, light]
-            .into_iter()
-            .for_each(|slot| bins[slot].0 = bins[slot].1.level(mover.pending));
-    }
-}
-
-/// Moves a few replicas from `heavy` to `light`. False if none could go.
-fn move_between(mover: &mut Mover, heavy: &Bin, light: &Bin, mean: u64) -> bool {
-    let before = mover.started.len();
-    for (id, from) in offers(mover.pending, heavy, light).into_iter().take(MOVES_PER_PAIRING) {
-        let (size, spread) = (mover.pending.index().size(id), heavy.above(light, mover.pending));
-        let suits = |to: Place| {
-            let percent = mover.projected_percent(to, size.bytes);
-            light.disks.contains(&to)
-                && (percent < COMFORTABLE_PERCENT || percent <= mover.projected_percent(from, 0))
-        };
-        if spread >= light.share(size.weight()) + heavy.share(size.weight())
-            && let Ok(to) = mover.find_disk(id, light.broker, suits)
-        {
-            mover.move_replica(id, from, to);
-            // Whatever went beyond the mean would have to be made up for by another move.
-            if heavy.level(mover.pending) <= mean || light.level(mover.pending) >= mean {
-                break;
-            }
-        }
-    }
-    mover.started.len() > before
-}
-
-/// The replicas that may go from `heavy` to `light`: first those that bring it the fewest new
-/// peers, those with the same new peers together, and among equals the heaviest.
-fn offers(pending: &PendingImage, heavy: &Bin, light: &Bin) -> Vec<(PartitionId, Place)> {
-    let (spread, peers) =
-        (heavy.above(light, pending), &pending.index().broker(light.broker).peers);
-    let offer = |(id, from): (PartitionId, Place)| {
-        let weight = pending.index().size(id).weight();
-        if spread < light.share(weight) + heavy.share(weight) || pending.notes().is_pinned(id) {
-            return None;
-        }
-        let partition = pending.partition(id);
-        if partition.moving.is_some() || partition.in_sync().count() < partition.replicas.len() {
-            return None;
-        }
-        let mut others = staying_brokers(&target_places(partition), from);
-        let clashes = |broker| in_rack_of(pending.cluster(), broker, &others);
-        if others.contains(&light.broker) || clashes(light.broker) > clashes(heavy.broker) {
-            return None;
-        }
-        others.retain(|other| !peers.contains_key(other));
-        others.sort();
-        Some((others.len(), others, Reverse(weight), id, from))
-    };
-    let on = |from| pending.index().disk(from).partitions.iter().map(move |&id| (id, from));
-    let few =
-        |&from: &Place| on(from).filter_map(&offer).take(OFFERS_COMPARED / heavy.disks.len() + 1);
-    let mut offers: Vec<_> = heavy.disks.iter().flat_map(few).collect();
-    offers.sort();
-    offers.into_iter().map(|(.., id, from)| (id, from)).collect()
-}
-
-impl Bin {
-    /// The load on each of its disks, on average.
-    fn level(&self, pending: &PendingImage) -> u64 {
-        self.share(self.disks.iter().map(|&disk| pending.index().disk(disk).load).sum())
-    }
-
-    fn above(&self, other: &Self, pending: &PendingImage) -> u64 {
-        self.level(pending).saturating_sub(other.level(pending))
-    }
-
-    fn share(&self, load: u64) -> u64 {
-        load / self.disks.len() as u64
-    }
 }

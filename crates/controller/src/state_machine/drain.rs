@@ -31,13 +31,13 @@ const MOST_MOVES_PLANNED: usize = 5000;
 pub fn drain(
     pending: &mut PendingImage,
     disks: &Disks,
-    broker: NodeId,
-    disk: Option<DiskId>,
+    drained: &[(NodeId, Option<DiskId>)],
 ) -> Outcome<Plan> {
-    let places = known_places(pending, broker, disk)?;
-    if let Some(path) =
-        disk.and_then(|disk| disks.with_controller_store(pending, Place { broker, disk }))
-    {
+    let places = drained.iter().map(|&(broker, disk)| known_places(pending, broker, disk));
+    let places = places.collect::<Outcome<Vec<_>>>()?.concat();
+    let mut single_disks =
+        drained.iter().filter_map(|&(broker, disk)| Some(Place { broker, disk: disk? }));
+    if let Some(path) = single_disks.find_map(|it| disks.with_controller_store(pending, it)) {
         let why = format!(
             "{path} also holds the cluster's metadata, which a drain does not move; see \
              docs/runbooks/disk.md"
@@ -45,7 +45,9 @@ pub fn drain(
         return reject(ErrorCode::InvalidRequest, why);
     }
     let mut forecast = pending.clone();
-    forecast.note(Note::Draining { broker, disk, draining: true });
+    let notes =
+        drained.iter().map(|&(broker, disk)| Note::Draining { broker, disk, draining: true });
+    notes.clone().for_each(|it| forecast.note(it));
     let (plan, unplaceable) = evacuate_all(&mut forecast, &places, MoveReason::Drain);
     if let Some(&first) = unplaceable.first() {
         let (count, name) = (unplaceable.len(), pending.name(first));
@@ -55,7 +57,7 @@ pub fn drain(
         );
         return reject(ErrorCode::InvalidReplicaAssignment, why);
     }
-    pending.note(Note::Draining { broker, disk, draining: true });
+    notes.for_each(|it| pending.note(it));
     Ok(plan)
 }
 
@@ -263,6 +265,9 @@ fn evacuate_all(
         unplaceable
             .extend(partitions.filter(|&id| evacuate(&mut mover, id, &evacuations).is_err()));
     }
+    // A partition with replicas on several of the disks is started once for each.
+    let mut seen = BTreeSet::new();
+    mover.started.retain(|&id| seen.insert(id));
     let mut plan = plan_of(mover.pending, &mover.started);
     let rest = || format!("these are only the first of the moves, of {all} replicas");
     plan.remarks.extend((all > MOST_MOVES_PLANNED).then(rest));

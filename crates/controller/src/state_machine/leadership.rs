@@ -1,10 +1,8 @@
-//! Preferred leader election, done gradually, and the balancing of which replicas are preferred.
+//! Preferred leader election, done gradually.
 
 use hawser_model::PartitionId;
-use hawser_model::metadata::MoveReason;
 
 use super::index::place;
-use super::mover::{Mover, target_places};
 use super::pending::PendingImage;
 use crate::rules;
 
@@ -18,14 +16,19 @@ pub fn elect_preferred_leaders(pending: &mut PendingImage) {
     }
     let is_due = |&(&id, &since): &(&PartitionId, &_)| {
         pending.now() - since >= pending.settings().leader_rebalance_delay
-            && !is_preferred_stranded(pending, id)
-            && !is_preferred_keyless(pending, id)
-            && !is_preferred_slow(pending, id)
+            && may_elect_preferred(pending, id)
     };
     let due = pending.displaced().iter().filter(is_due).map(|(&id, _)| id);
     Vec::from_iter(due.take(RETURNS_PER_PASS))
         .into_iter()
         .for_each(|id| elect_preferred(pending, id));
+}
+
+/// For a partition whose preferred replica is in sync.
+pub fn may_elect_preferred(pending: &PendingImage, id: PartitionId) -> bool {
+    !is_preferred_stranded(pending, id)
+        && !is_preferred_keyless(pending, id)
+        && !is_preferred_slow(pending, id)
 }
 
 /// Whether broken links would keep the partition under min ISR if its preferred replica led.
@@ -53,45 +56,4 @@ pub fn elect_preferred(pending: &mut PendingImage, id: PartitionId) {
     pending.revise(id, |partition, _| {
         rules::set_leader(partition, Some(rules::target(partition)[0].id));
     });
-}
-
-/// A new replica takes the place of the one that it replaces in the order of preference, which can
-/// leave a broker preferred far more often than others. Reordering the replicas corrects that, and
-/// copies no data.
-pub fn even_out_preference(mover: &mut Mover, tolerance_percent: u64, most_moves: usize) {
-    let preferred =
-        |mover: &Mover, broker| u64::from(mover.pending.index().broker(broker).preferred);
-    let mut brokers: Vec<_> = mover.disk_counts.iter().map(|(&id, &disks)| (id, disks)).collect();
-    brokers.sort();
-    let all_disks: u64 = brokers.iter().map(|(_, disks)| disks).sum();
-    let partitions = u64::from(mover.pending.index().partitions);
-    let share = |disks: u64| (partitions * disks).div_ceil(all_disks);
-    for (broker, disks) in brokers {
-        if preferred(mover, broker) * 100 <= share(disks) * (100 + tolerance_percent / 2) {
-            continue;
-        }
-        for id in mover.pending.index().partitions_on(broker) {
-            if preferred(mover, broker) <= share(disks) || mover.started.len() >= most_moves {
-                break;
-            }
-            let partition = mover.pending.partition(id);
-            let mut places = target_places(partition);
-            // The new preferred broker stays within its own share, so no preference is ever passed
-            // on twice.
-            let spare = |slot: &usize| {
-                let successor = places[*slot].broker;
-                share(*mover.disk_counts.get(&successor)?)
-                    .checked_sub(preferred(mover, successor) + 1)
-            };
-            if places[0].broker == broker
-                && partition.moving.is_none()
-                && !mover.pending.notes().is_pinned(id)
-                && let Some(slot) =
-                    (1..places.len()).max_by_key(spare).filter(|it| spare(it).is_some())
-            {
-                places.swap(0, slot);
-                mover.start(id, &places, MoveReason::Balance);
-            }
-        }
-    }
 }

@@ -2,6 +2,7 @@
 //! broker.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
 use hawser_model::metadata::{MoveReason, Partition, Replica, ReplicaState};
 use hawser_model::{Map, NodeId, PartitionId};
@@ -9,7 +10,7 @@ use hawser_protocol::peer::admin::{Place, Plan, PlannedMove};
 
 use super::index::place;
 use super::pending::PendingImage;
-use super::placement::{healthy_disks, peer_limit};
+use super::placement::{FILLING_PERCENT, healthy_disks, most_peers, peer_limit};
 use super::racks::in_rack_of;
 use crate::rules;
 
@@ -32,7 +33,7 @@ pub struct Mover<'a> {
     disks: Map<Place, DiskTraffic>,
     broker_slots: Map<NodeId, u32>,
     /// The brokers that have healthy disks, and how many.
-    pub disk_counts: Map<NodeId, u64>,
+    disk_counts: Map<NodeId, u64>,
     light_brokers: Vec<NodeId>,
     pub started: Vec<PartitionId>,
     /// Whether the concurrency limits have prevented any move.
@@ -150,7 +151,7 @@ impl<'a> Mover<'a> {
         self.started.push(id);
     }
 
-    /// Moves one replica of a partition that is not moving already, for the balancer.
+    /// Moves one replica of a partition that is not moving already, to relieve its disk.
     pub fn move_replica(&mut self, id: PartitionId, from: Place, to: Place) {
         let mut places = target_places(self.pending.partition(id));
         places.iter_mut().filter(|place| **place == from).for_each(|place| *place = to);
@@ -181,6 +182,46 @@ impl<'a> Mover<'a> {
         match leaving.map(|leaving| self.find_disk(id, leaving.broker, suits)) {
             None | Some(Err(Obstacle::Nowhere)) => self.find_broker(id, staying, suits),
             Some(found) => found,
+        }
+    }
+
+    /// Like [`Self::find_target`], for a replica whose broker has other disks. Those alone would have to
+    /// write all that the lost one held, so it goes to the disk with the least on its way, wherever
+    /// the racks and the peers allow.
+    pub fn find_widely(
+        &self,
+        id: PartitionId,
+        staying: &[NodeId],
+        leaving: Place,
+    ) -> Result<Place, Obstacle> {
+        let (pending, cluster) = (&*self.pending, self.pending.cluster());
+        let peers_of = |broker| &pending.index().broker(broker).peers;
+        let is_as_good = |&broker: &NodeId| {
+            !staying.contains(&broker)
+                && in_rack_of(cluster, broker, staying)
+                    <= in_rack_of(cluster, leaving.broker, staying)
+                && self.peer_limit.is_none_or(|limit| {
+                    let has_room = |it| peers_of(it).len() < most_peers(limit);
+                    staying.iter().all(|&it| {
+                        peers_of(broker).contains_key(&it) || has_room(it) && has_room(broker)
+                    })
+                })
+                && !is_cut_off(pending, id, broker)
+        };
+        let peers = staying.iter().flat_map(|&it| peers_of(it).keys());
+        let brokers = BTreeSet::from_iter(peers.chain(&self.light_brokers).copied());
+        let disks = brokers.into_iter().filter(is_as_good).filter_map(|it| cluster.broker(it));
+        let disks = disks
+            .flat_map(|it| healthy_disks(pending, it))
+            .filter(|&it| self.has_free_space(id, it));
+        let best = disks.min_by_key(|&it| {
+            let is_filling = self.projected_percent(it, 0) >= FILLING_PERCENT;
+            (is_filling, self.is_busy(it), self.traffic(it).slots, pending.index().disk(it).load)
+        });
+        match best {
+            Some(disk) if self.is_busy(disk) => Err(Obstacle::Busy),
+            Some(disk) => Ok(disk),
+            None => self.find_target(id, staying, Some(leaving), |_| true),
         }
     }
 
@@ -252,7 +293,7 @@ impl<'a> Mover<'a> {
         }
     }
 
-    fn is_busy(&self, place: Place) -> bool {
+    pub fn is_busy(&self, place: Place) -> bool {
         self.traffic(place).slots >= self.slots_per_disk
             || self.broker_slots.get(&place.broker).is_some_and(|&it| it >= self.slots_per_broker)
     }
@@ -312,7 +353,7 @@ pub fn describe_move(pending: &PendingImage, id: PartitionId) -> Option<PlannedM
 
 pub fn plan_of(pending: &PendingImage, partitions: &[PartitionId]) -> Plan {
     let moves = partitions.iter().filter_map(|&id| describe_move(pending, id)).collect();
-    Plan { moves, remarks: Vec::new() }
+    Plan { moves, ..Plan::default() }
 }
 
 pub fn cancel_move(pending: &mut PendingImage, id: PartitionId) {

@@ -13,7 +13,7 @@ use hawser_model::{FeatureLevel, NodeId, Offset, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Operation, Place, Plan};
 
-use super::balance::{Tolerance, even_out_everything};
+use super::balance::{Balancer, LONGEST_FORECAST};
 use super::brokers::Sessions;
 use super::controllers::{add_controller, remove_controller};
 use super::disks::Disks;
@@ -29,10 +29,9 @@ use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::placement::listed_disks;
 use super::progress::ReplicaProgress;
-use super::relief::relieve_filling_disks;
-use super::reporter::EventText;
+use super::replication_factor::set_replication_factor;
+use super::reporter::{EventText, name_brokers};
 use super::resume::resume;
-use super::spread::restore_spread;
 use super::time::Clocks;
 use super::topics::check_brokers;
 use super::unclean::{elect_survivor, elect_unclean, note_plan};
@@ -40,8 +39,6 @@ use crate::heard::HeardControllers;
 use crate::notes::Note;
 use crate::rules::{self, Health};
 
-/// A forecast of a rebalance stops here, so that it does not hold up a failover.
-const LONGEST_FORECAST: usize = 1000;
 /// How many partitions one request may move or elect. An operation on a broker, or on the whole
 /// cluster, counts as a forecast's worth, or as all the partitions, since its forecast copies them.
 const MOST_PARTITIONS_AT_ONCE: usize = 100_000;
@@ -52,6 +49,7 @@ pub struct Operator<'a> {
     pub progress: &'a ReplicaProgress,
     pub disks: &'a mut Disks,
     pub clocks: &'a mut Clocks,
+    pub balancer: &'a mut Balancer,
     pub heard: &'a HeardControllers,
     pub dry_run: bool,
 }
@@ -75,8 +73,12 @@ impl Operator<'_> {
                 };
                 note_plan(pending, self.progress, id, kept_end);
             }
-            let mut planner =
-                Operator { disks: &mut self.disks.clone(), clocks: self.clocks, ..*self };
+            let mut planner = Operator {
+                disks: &mut self.disks.clone(),
+                clocks: self.clocks,
+                balancer: self.balancer,
+                ..*self
+            };
             planner.carry_out_all(&mut pending.clone(), operations)
         } else {
             self.carry_out_all(pending, operations)
@@ -130,7 +132,10 @@ impl Operator<'_> {
                 let id = known(pending, partition)?;
                 decide_transaction(pending, id, (producer, first_offset), outcome).map(remark)
             }
-            Operation::Drain { broker, disk } => drain(pending, self.disks, broker, disk),
+            Operation::Drain { broker, disk } => drain(pending, self.disks, &[(broker, disk)]),
+            Operation::DrainBrokers(ref brokers) => {
+                drain(pending, self.disks, &Vec::from_iter(brokers.iter().map(|&it| (it, None))))
+            }
             Operation::Undrain { broker, disk } => undrain(pending, broker, disk),
             Operation::RemoveBroker(broker) => {
                 remove_broker(pending, self.disks, self.progress, broker)
@@ -139,7 +144,10 @@ impl Operator<'_> {
             Operation::AddController(id, ref peer) => add_controller(pending, id, peer, dry_run),
             Operation::RemoveController(id) => remove_controller(pending, heard, id, dry_run),
             Operation::Resume(ref asked) => resume(pending, self.sessions, progress, asked),
-            Operation::Rebalance => Ok(rebalance(pending)),
+            Operation::Rebalance => rebalance(pending, self.balancer),
+            Operation::SetReplicationFactor { topic, factor } => {
+                set_replication_factor(pending, topic, factor)
+            }
             Operation::TrustClocks => self.clocks.trust_clocks(dry_run),
             Operation::RaiseFeatureLevel(level) => {
                 raise_feature_level(pending, heard, FeatureLevel::new(level), dry_run)
@@ -219,21 +227,15 @@ fn prefer(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
     Ok(remark(format!("{who} takes over")))
 }
 
-fn rebalance(pending: &mut PendingImage) -> Plan {
+fn rebalance(pending: &mut PendingImage, balancer: &mut Balancer) -> Outcome<Plan> {
+    let Some(plan) = balancer.forecast(pending) else {
+        return reject(
+            ErrorCode::CoordinatorLoadInProgress,
+            "the plan is still being made; ask again",
+        );
+    };
     pending.note(Note::Rebalancing(true));
-    let mut forecast = pending.clone();
-    let mut mover = Mover::new(&mut forecast, Queue::Unlimited);
-    restore_spread(&mut mover, PartitionId::default(), LONGEST_FORECAST);
-    relieve_filling_disks(&mut mover, LONGEST_FORECAST);
-    even_out_everything(&mut mover, Tolerance::AT_WORK, LONGEST_FORECAST);
-    let mut plan = plan_of(mover.pending, &mover.started);
-    if let pinned @ 1.. = pending.notes().pinned_count() {
-        plan.remarks.push(format!("{pinned} partitions that an operator placed stay put"));
-    }
-    if plan.moves.len() >= LONGEST_FORECAST {
-        plan.remarks.push("these are only the first of the moves".to_owned());
-    }
-    plan
+    Ok(plan)
 }
 
 /// Logs the operations that were carried out. Several of one kind in a row are one event.
@@ -263,8 +265,14 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
         Operation::Drain { broker, .. }
         | Operation::Undrain { broker, .. }
         | Operation::RemoveBroker(broker) => format!("broker {broker}"),
+        Operation::DrainBrokers(ref brokers) => {
+            name_brokers(&Vec::from_iter(brokers.iter().copied()))
+        }
         Operation::AddController(id, _) | Operation::RemoveController(id) => {
             format!("controller {id}")
+        }
+        Operation::SetReplicationFactor { topic, .. } => {
+            format!("topic {}", pending.topic_name(PartitionId { topic, index: 0 }))
         }
         Operation::Resume(ref resume) => format!("`{resume}`"),
         Operation::Rebalance | Operation::TrustClocks | Operation::RaiseFeatureLevel(_) => {
@@ -281,7 +289,14 @@ fn as_many_as_fit<'a>(pending: &PendingImage, operations: &'a [Operation]) -> &'
     let fitting = operations.iter().take_while(|operation| {
         let is_wide = matches!(
             operation,
-            Drain { .. } | Undrain { .. } | RemoveBroker(_) | RemoveDisk(_) | Rebalance | Resume(_)
+            Drain { .. }
+                | Undrain { .. }
+                | RemoveBroker(_)
+                | RemoveDisk(_)
+                | Rebalance
+                | Resume(_)
+                | Operation::DrainBrokers(_)
+                | Operation::SetReplicationFactor { .. }
         );
         partitions += if is_wide { all } else { 1 };
         partitions <= MOST_PARTITIONS_AT_ONCE

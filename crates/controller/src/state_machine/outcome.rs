@@ -11,5 +11,5 @@ pub fn reject<T>(code: ErrorCode, why: impl Into<String>) -> Outcome<T> {
 
 /// The plan of an operation that moves no replica.
 pub fn remark(words: String) -> Plan {
-    Plan { moves: Vec::new(), remarks: vec![words] }
+    Plan { remarks: vec![words], ..Plan::default() }
 }

@@ -51,6 +51,7 @@ pub struct PendingImage {
     reporter: EventReporter,
     now: Instant,
     brokers_changed_at: Instant,
+    revision: u64,
     elections: BTreeMap<PartitionId, Election>,
     /// Since when each partition's preferred replica has been able to lead, and has not.
     displaced: BTreeMap<PartitionId, Instant>,
@@ -89,6 +90,7 @@ impl PendingImage {
             reporter: EventReporter::default(),
             now,
             brokers_changed_at: now,
+            revision: 0,
             elections: BTreeMap::new(),
             displaced: BTreeMap::new(),
             spaces: Map::default(),
@@ -157,6 +159,11 @@ impl PendingImage {
 
     pub fn brokers_changed_at(&self) -> Instant {
         self.brokers_changed_at
+    }
+
+    /// Rises with every record, and every change to a partition's size or to what is being drained.
+    pub fn revision(&self) -> u64 {
+        self.revision
     }
 
     pub fn elections(&self) -> &BTreeMap<PartitionId, Election> {
@@ -333,6 +340,7 @@ impl PendingImage {
         {
             self.record(record);
         }
+        self.revision += u64::from(matches!(note, Note::Draining { .. }));
         self.notes.apply(&note);
         self.unproposed.notes.push(note);
     }
@@ -404,12 +412,14 @@ impl PendingImage {
             | Record::SetAside { .. }
             | Record::Quota(_) => {}
         }
+        self.revision += 1;
         self.cluster.apply(record);
     }
 
     pub fn resize(&mut self, id: PartitionId, size: Size) {
         if let Some(partition) = self.cluster.partition(id) {
             self.index.resize(id, partition, size);
+            self.revision += 1;
         }
     }
 

@@ -93,7 +93,9 @@ impl Placer {
         let mut chosen = self.choose_set(pending, first, replicas);
         chosen.sort_by_key(|id| {
             let led = self.led.get(id).copied().unwrap_or(0);
-            (self.ranks[id].is_unhealthy, led, pending.index().broker(*id).preferred)
+            let wanted = pending.settings().leader_rack.as_ref();
+            let is_elsewhere = wanted.is_some() && pending.broker(*id).rack.as_ref() != wanted;
+            (self.ranks[id].is_unhealthy, is_elsewhere, led, pending.index().broker(*id).preferred)
         });
         *self.led.entry(chosen[0]).or_default() += 1;
         for &id in &chosen {
@@ -196,6 +198,11 @@ pub fn peer_limit(copyset_peers: u32, brokers: usize) -> Option<usize> {
     Some(copyset_peers as usize).filter(|&limit| limit > 0 && brokers > limit + 1)
 }
 
+/// How many peers a move may give a broker. Creation uses up the limit, and a move could then go nowhere.
+pub fn most_peers(limit: usize) -> usize {
+    limit + limit / 2
+}
+
 /// The disks that may be given replicas, even if they cannot take them just now.
 pub fn listed_disks<'a>(
     pending: &'a PendingImage,
@@ -231,7 +238,8 @@ fn used_percent(pending: &PendingImage, place: Place) -> u64 {
         .map_or(0, |it| it.total_bytes.saturating_sub(it.free_bytes) / it.total_bytes.div_ceil(100))
 }
 
-fn number_racks(pending: &PendingImage) -> Map<NodeId, usize> {
+/// A broker without a rack gets a number of its own.
+pub fn number_racks(pending: &PendingImage) -> Map<NodeId, usize> {
     let mut numbers = BTreeMap::new();
     let brokers = pending.cluster().brokers().enumerate().map(|(unused, broker)| {
         let number = broker.rack.as_deref().map(|rack| *numbers.entry(rack).or_insert(unused));

@@ -216,7 +216,8 @@ impl Repair {
 /// may still be intact, so elections wait for it, as for one that has failed.
 fn is_path_taken(pending: &PendingImage, place: Place) -> bool {
     let disks = &pending.broker(place.broker).disks;
-    disks.values().any(|it| it.state.is_in_use() && it.path == disks[&place.disk].path)
+    let path = &disks[&place.disk].path;
+    disks.iter().any(|(&id, it)| id != place.disk && it.state.is_in_use() && it.path == *path)
 }
 
 /// Disks that are to be left, and why.
@@ -272,7 +273,11 @@ pub fn evacuate(
             _ => reason,
         };
         let staying = staying_brokers(&places, leaving);
-        match mover.find_target(id, &staying, Some(leaving), |_| true) {
+        let home = match reason == MoveReason::Repair && goes_wide(mover.pending, id, leaving) {
+            true => mover.find_widely(id, &staying, leaving),
+            false => mover.find_target(id, &staying, Some(leaving), |_| true),
+        };
+        match home {
             Ok(home) => {
                 places[slot] = home;
                 mover.start(id, &places, reason);
@@ -281,6 +286,16 @@ pub fn evacuate(
         }
     }
     outcome
+}
+
+/// Whether the replica's broker runs, and has lost the disk without a successor. An operator's choice
+/// of brokers stands, and so does a move's, which may have a former replica to go back to.
+fn goes_wide(pending: &PendingImage, id: PartitionId, disk: Place) -> bool {
+    !matches!(pending.disk_state(disk), None | Some(DiskState::Replaced | DiskState::Full))
+        && pending.cluster().is_up(disk.broker)
+        && !is_path_taken(pending, disk)
+        && !pending.notes().is_pinned(id)
+        && pending.partition(id).moving.is_none()
 }
 
 fn add_replica(mover: &mut Mover, id: PartitionId) {

@@ -18,7 +18,7 @@ use hawser_model::{Instant, Timestamp};
 use hawser_protocol::peer::status_query::{ClusterEvent, Severity};
 
 pub use change_counts::{ChangeCounts, ChangeKind};
-pub use wording::{EventText, count};
+pub use wording::{EventText, count, name_brokers};
 
 /// Routine changes are reported when there has been none for this long.
 const QUIET_INTERVAL: Duration = Duration::from_secs(1);

@@ -78,7 +78,7 @@ pub fn resume(
         _ => {
             let mut remarks = vec![summary(resumed, asked, pending.elections().len())];
             remarks.extend(refusals.into_iter().chain(losses).take(MOST_NAMED));
-            Ok(Plan { moves: Vec::new(), remarks })
+            Ok(Plan { remarks, ..Plan::default() })
         }
     }
 }

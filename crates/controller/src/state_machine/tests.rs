@@ -48,7 +48,7 @@ fn cluster() -> (PendingImage, PartitionId) {
     (pending, PartitionId { topic: created.id.unwrap(), index: 0 })
 }
 
-fn registration() -> Registration {
+pub fn registration() -> Registration {
     Registration {
         boot: Nonce::new(1),
         replaces: None,

@@ -40,6 +40,38 @@ fn a_failed_disks_replicas_are_rebuilt_at_once_on_the_same_broker() {
 }
 
 #[test]
+fn a_failed_disk_is_rebuilt_on_every_disk_that_the_racks_allow_but_for_what_an_operator_placed() {
+    for (racks, helpers) in [(None, 11), (Some(3), 3)] {
+        let mut world = World::new(0, 1, 0, Settings::default());
+        (0..6)
+            .for_each(|n| world.add_broker(racks.map(|it| format!("rack-{}", n % it)).as_deref()));
+        world.run_for(seconds(2));
+        let pinned = world.create_partition(&[A, B, C]);
+        let partitions = world.create_topic("scans", 240);
+        world.sizes.extend(partitions.iter().map(|&id| (id, GIB / 100)));
+        world.run_for(seconds(2));
+        let counts = |world: &mut World| {
+            Vec::from_iter(
+                world.status().brokers.iter().flat_map(|it| &it.disks).map(|it| it.replicas),
+            )
+        };
+        let before = counts(&mut world);
+
+        world.disk(A, pinned).state = DiskState::Failed;
+        world.settle();
+
+        let gains =
+            counts(&mut world).into_iter().zip(before).map(|(new, old)| new.saturating_sub(old));
+        let gains = Vec::from_iter(gains.filter(|&it| it > 0));
+        assert!(
+            gains.len() == helpers && gains.iter().all(|&it| it <= 3 + 61 / helpers as u32),
+            "{gains:?}"
+        );
+        assert_eq!((world.nodes(pinned), world.status().totals.poorly_spread), (vec![A, B, C], 0));
+    }
+}
+
+#[test]
 fn a_failed_disk_is_reported_until_an_operator_drains_it() {
     let mut world = World::with_brokers(3);
     world.create_topic("scans", 20);

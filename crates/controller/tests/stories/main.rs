@@ -11,6 +11,7 @@ mod moves;
 mod quorum;
 mod racks;
 mod reach;
+mod resizing;
 mod slices;
 mod stalls;
 mod topic_defaults;

@@ -1,5 +1,6 @@
 //! The commands that move replicas: each can show its plan, and follows its moves to the end.
 
+mod plan;
 mod progress;
 
 use std::cell::Cell;
@@ -7,13 +8,13 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hawser_model::metadata::{BrokerState, DiskState, Uploaded};
-use hawser_model::{DiskId, NodeId, PartitionId};
+use hawser_model::{DiskId, FeatureLevel, NodeId, PartitionId};
 use hawser_node::api;
 use hawser_protocol::peer::admin::{DiskStatus, MoveStatus, Operation, Place, Plan, Status};
 
-use crate::remote::{Resource, Target};
+use crate::remote::{self, Resource, Target};
 use crate::show;
 
 /// A removal is reported as unfinished once all that is left of it has been held up for this long.
@@ -25,9 +26,9 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(600);
 pub enum Command {
     /// Reassign a partition's replicas to other brokers, or move one replica to another disk
     Move(Move),
-    /// Move every replica off a broker or one of its disks, dead or alive
+    /// Move every replica off some brokers, or off one broker's disk, dead or alive
     Drain(Drain),
-    /// Even out the replicas over brokers and disks
+    /// Even out the traffic, the space and each topic over the brokers and their disks
     Rebalance(OperationOptions),
     /// Unregister a stopped broker, and wait until its replicas have been rebuilt elsewhere
     RemoveBroker {
@@ -67,6 +68,12 @@ pub enum Command {
 pub struct OperationOptions {
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    pace: Pace,
+}
+
+#[derive(clap::Args)]
+pub struct Pace {
     /// Show what would be done, and do nothing
     #[arg(long)]
     plan: bool,
@@ -101,8 +108,10 @@ pub struct Move {
 
 #[derive(clap::Args)]
 pub struct Drain {
-    broker: u32,
-    /// Only this disk, by its path or the end of it
+    /// Name all that are to leave at once, so that no replica moves from one of them to another
+    #[arg(required = true, value_delimiter = ',', value_name = "BROKER")]
+    brokers: Vec<u32>,
+    /// Only this disk of one broker, by its path or the end of it
     #[arg(long)]
     disk: Option<String>,
     /// Cancel the drain, and let replicas be placed on the broker or disk again
@@ -129,7 +138,7 @@ pub fn run(command: Command) -> Result<()> {
             disks.into_iter().try_for_each(remove)
         }
         Command::TrustClocks(options) => options.begin(Operation::TrustClocks),
-        Command::ElectUnclean { topic, partition, accept_loss, skip_store, options } => {
+        Command::ElectUnclean { topic, partition, accept_loss, skip_store, mut options } => {
             let partition = options.target.partition(&topic, partition)?;
             let later = if skip_store {
                 Ok(None)
@@ -142,8 +151,8 @@ pub fn run(command: Command) -> Result<()> {
             let operation = later.map_or(Operation::ElectUnclean(partition), |later| {
                 Operation::ElectUncleanWith { partition, later }
             });
-            let is_as_asked = options.plan || accept_loss;
-            let options = OperationOptions { plan: options.plan || !accept_loss, ..options };
+            let is_as_asked = options.pace.plan || accept_loss;
+            options.pace.plan |= !accept_loss;
             options.begin(operation)?;
             ensure!(is_as_asked, "nothing was done; add --accept-loss to go ahead");
             Ok(())
@@ -193,20 +202,51 @@ fn move_partition(arguments: &Move) -> Result<()> {
 }
 
 fn drain(arguments: &Drain) -> Result<()> {
-    let (broker, options) = (NodeId::new(arguments.broker), &arguments.options);
+    let (options, brokers) = (
+        &arguments.options,
+        BTreeSet::from_iter(arguments.brokers.iter().copied().map(NodeId::new)),
+    );
+    let first = *brokers.first().expect("one is required");
+    ensure!(brokers.len() == 1 || arguments.disk.is_none(), "--disk goes with a single broker");
     let disk =
-        arguments.disk.as_ref().map(|path| find_disk(&options.target, broker, path)).transpose()?;
+        arguments.disk.as_ref().map(|path| find_disk(&options.target, first, path)).transpose()?;
     if arguments.undo {
-        return options.begin(Operation::Undrain { broker, disk });
+        return brokers
+            .into_iter()
+            .try_for_each(|broker| options.begin(Operation::Undrain { broker, disk }));
     }
+    let operation = match brokers.len() {
+        1 => Operation::Drain { broker: first, disk },
+        _ => Operation::DrainBrokers(brokers.clone()),
+    };
     let is_drained =
-        |place: Place| place.broker == broker && disk.is_none_or(|it| it == place.disk);
+        |place: Place| brokers.contains(&place.broker) && disk.is_none_or(|it| it == place.disk);
     let is_ours = |moving: &MoveStatus| moving.plan.leaving.iter().copied().any(is_drained);
-    options.carry_out(Operation::Drain { broker, disk }, is_ours, |status| {
+    options.carry_out(operation, is_ours, |status| {
         let disks = status.brokers.iter().flat_map(|it| it.disks.iter().map(|disk| (it.id, disk)));
         disks
             .filter(|&(broker, disk)| is_drained(Place { broker, disk: disk.id }))
             .all(|(_, disk)| disk.replicas == 0)
+    })
+}
+
+fn confirm_listed(brokers: &BTreeSet<NodeId>, status: &Status) -> Result<()> {
+    match brokers.iter().find(|&&id| status.brokers.iter().all(|it| it.id != id)) {
+        Some(broker) => bail!(
+            "broker {broker} has been removed, so its replicas may not have moved; see `hawser status`"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// `hawser topic replicate`.
+pub fn replicate(target: Target, name: &str, factor: u16, pace: Pace) -> Result<()> {
+    let topic = remote::id_of(&target.topic(name)?);
+    let is_ours = |it: &MoveStatus| it.plan.topic == name;
+    let operation = Operation::SetReplicationFactor { topic, factor };
+    OperationOptions { target, pace }.carry_out(operation, is_ours, |status| {
+        // The controller truncates a long list of moves.
+        status.moves.len() == status.totals.moving as usize && !status.moves.iter().any(is_ours)
     })
 }
 
@@ -314,8 +354,13 @@ impl OperationOptions {
     }
 
     fn submit(&self, operation: Operation) -> Result<Plan> {
-        let plan = self.target.operate(operation, self.plan)?;
-        self.target.print(&plan, |plan| describe(plan, self.plan));
+        // A controller of an earlier release would not be sent it, and the command would time out.
+        if hawser_format::check(&operation, FeatureLevel::OLDEST).is_err() {
+            hawser_format::check(&operation, self.target.status()?.features.level)
+                .map_err(|too_new| anyhow!("{too_new}; see `hawser features upgrade`"))?;
+        }
+        let plan = self.target.operate(operation, self.pace.plan)?;
+        self.target.print(&plan, |it| plan::describe(it, self.pace.plan));
         Ok(plan)
     }
 
@@ -326,24 +371,19 @@ impl OperationOptions {
         have_ended: impl Fn(&Status) -> bool,
     ) -> Result<()> {
         let plan = self.submit(operation.clone())?;
-        if self.plan || self.no_wait {
+        if self.pace.plan || self.pace.no_wait {
             return Ok(());
         }
         progress::follow(&self.target, is_ours, have_ended, || match operation {
-            Operation::Reassign { .. } | Operation::MoveToDisk { .. } => {
-                self.confirm_arrival(operation)
-            }
+            Operation::Reassign { .. }
+            | Operation::MoveToDisk { .. }
+            | Operation::SetReplicationFactor { .. } => self.confirm_arrival(operation),
             Operation::RemoveBroker(broker) => confirm_removal(broker, &self.target.status()?),
             Operation::Rebalance => confirm_targets(&plan, &self.target.status()?),
             Operation::Drain { broker, .. } => {
-                let is_listed = self.target.status()?.brokers.iter().any(|it| it.id == broker);
-                ensure!(
-                    is_listed,
-                    "broker {broker} has been removed, so its replicas may not have moved; see \
-                     `hawser status`"
-                );
-                Ok(())
+                confirm_listed(&[broker].into(), &self.target.status()?)
             }
+            Operation::DrainBrokers(brokers) => confirm_listed(&brokers, &self.target.status()?),
             _ => Ok(()),
         })
     }
@@ -375,27 +415,6 @@ fn confirm_targets(plan: &Plan, status: &Status) -> Result<()> {
              arrived; see `hawser status`, and rebalance again once it is back"
         ),
         None => Ok(()),
-    }
-}
-
-fn describe(plan: &Plan, only_planned: bool) -> String {
-    let mut text = String::new();
-    if !plan.moves.is_empty() {
-        let rows = plan
-            .moves
-            .iter()
-            .map(|it| [show::partition(it), show::route(it), show::bytes(it.bytes)]);
-        text += &show::table(["PARTITION", "BROKERS", "SIZE"], rows);
-    }
-    plan.remarks.iter().for_each(|remark| text += &format!("{remark}\n"));
-    let bytes = plan.moves.iter().map(|it| it.bytes * it.joining.len() as u64).sum();
-    let verb = if only_planned { "Would move" } else { "Moving" };
-    text + &match plan.moves.len() {
-        0 if !only_planned => "Done. No replica had to move.".to_owned(),
-        0 => "No replica would move.".to_owned(),
-        count => {
-            format!("{verb} {}, {} in all.", show::count(count, "partition"), show::bytes(bytes))
-        }
     }
 }
 

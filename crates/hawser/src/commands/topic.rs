@@ -8,6 +8,7 @@ use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::peer::admin::{Layout, NewPartitions, NewTopic, Reply, Request};
 use serde::Serialize;
 
+use super::operate::{self, Pace};
 use super::pair::parse_pair;
 use crate::remote::{self, Brokers, Position, Target};
 use crate::show;
@@ -49,6 +50,14 @@ enum Command {
         #[arg(long, short)]
         partitions: u32,
     },
+    /// Change the number of replicas of each partition, and follow the moves
+    Replicate {
+        name: String,
+        #[arg(long, short, value_name = "REPLICAS")]
+        replication_factor: u16,
+        #[command(flatten)]
+        pace: Pace,
+    },
     /// Delete a topic and all its records
     Delete { name: String },
 }
@@ -87,6 +96,9 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
         Command::Describe { name } => describe(&target, &name),
         Command::Settings(arguments) => settings::run(&target, arguments),
         Command::Grow { name, partitions } => grow(&target, &name, partitions),
+        Command::Replicate { name, replication_factor, pace } => {
+            operate::replicate(target, &name, replication_factor, pace)
+        }
         Command::Delete { name } => delete(&target, &name),
     }
 }

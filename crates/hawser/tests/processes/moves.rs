@@ -74,6 +74,41 @@ fn a_replica_is_moved_and_then_a_broker_is_drained_and_removed() -> Result<()> {
 }
 
 #[test]
+fn two_brokers_are_drained_at_once_after_a_topic_has_lost_a_replica_and_a_rebalance_refills_them()
+-> Result<()> {
+    let cluster = with_records()?;
+    for (words, complaint) in [
+        ("drain 3 4", "lower their replication factor"),
+        ("drain 3,4 --disk disk-0", "a single broker"),
+        ("topic replicate scans -r 5", "cannot be placed on 4"),
+    ] {
+        assert!(complaint_of(&mut command(&cluster, words)).contains(complaint), "{words}");
+    }
+    let totals = || {
+        (1..=4)
+            .map(|it| Some(replicas_on(&cluster, it)?.iter().sum()))
+            .collect::<Option<Vec<u64>>>()
+    };
+    assert!(
+        say(&cluster, "topic replicate scans -r 2 --plan")?.contains("Would move 12 partitions")
+    );
+
+    say(&cluster, "topic replicate scans -r 2")?;
+    say(&cluster, "drain 3 4")?;
+    assert_eq!(totals(), Some(vec![12, 12, 0, 0]));
+
+    say(&cluster, "drain 3 4 --undo")?;
+    let plan = say(&cluster, "rebalance --plan")?;
+    assert!(plan.matches("12 -> 6").count() == 2 && plan.contains("0 -> 3"), "{plan}");
+    say(&cluster, "rebalance")?;
+    assert_eq!(totals(), Some(vec![6; 4]));
+
+    say(&cluster, "topic replicate scans -r 3")?;
+    assert_eq!(totals().map(|it| it.iter().sum()), Some(36_u64));
+    nothing_has_changed(cluster)
+}
+
+#[test]
 fn the_removal_of_a_broker_succeeds_only_once_its_replicas_have_been_rebuilt() -> Result<()> {
     let mut cluster = with_records()?;
     cluster.kill(4)?;
@@ -92,9 +127,13 @@ fn the_removal_of_a_broker_succeeds_only_once_its_replicas_have_been_rebuilt() -
 fn a_dead_disk_is_healed_from_then_replaced_and_filled_without_a_restart() -> Result<()> {
     let cluster = with_records()?;
     let node = cluster.node(1);
-    let before: u64 = replicas_on(&cluster, 1).unwrap().iter().sum();
+    let all =
+        || Some((1..=4).map(|it| replicas_on(&cluster, it)).collect::<Option<Vec<_>>>()?.concat());
+    let before: u64 = all().unwrap().iter().sum();
     cluster.hawser(&["fault", "--http", &node.http, "--disk", "0", "eio"])?;
-    wait_until("its replicas to be rebuilt", || replicas_on(&cluster, 1) == Some(vec![0, before]))?;
+    wait_until("its replicas to be rebuilt", || {
+        all().is_some_and(|it| it[0] == 0 && it.iter().sum::<u64>() == before)
+    })?;
 
     fs::remove_dir_all(&node.disks[0])?;
     cluster.hawser(&["fault", "--http", &node.http, "heal"])?;

@@ -50,9 +50,19 @@ fn top_the_console_and_the_metrics_say_who_causes_the_load() -> Result<()> {
             table.contains("\nbills ") && table.contains("\nhawser ") && !table.contains("scans")
         })?;
 
+        wait_until("the busiest partitions and brokers", || {
+            let busiest = ask(&cluster, "top --sort out").unwrap_or_default()["busiest"].take();
+            let (first, leader) = (&busiest["partitions"][0], &busiest["brokers"][0]);
+            first["topic"] == "bills"
+                && first["bytes_out"].as_u64() > Some(0)
+                && first["leader"] == leader["broker"]
+        })?;
+
         let mut browser = Browser::start()?;
         browser.open(&format!("http://{}/#/clients", cluster.node(1001).http))?;
         browser.expect("[data-card=clients] tbody", &["hawser ANONYMOUS"])?;
+        browser.expect("[data-card=busiest-partitions] tbody", &["scans-", "bills-0"])?;
+        browser.expect_count("[data-card=busiest-brokers] tbody tr", 3)?;
         browser.expect("[data-card=topics] tbody", &["scans", "bills"])
     })?;
     let scraped = String::from_iter(cluster.brokers().map(|it| it.metrics().unwrap().0));

@@ -75,3 +75,13 @@ impl Field for Option<u32> {
         *self = stored.parse().ok().filter(|&count| u64::from(count) != UNLIMITED);
     }
 }
+
+impl Field for Option<String> {
+    fn get(&self) -> String {
+        self.as_deref().unwrap_or("none").to_owned()
+    }
+
+    fn set(&mut self, stored: &str) {
+        *self = (stored != "none").then(|| stored.to_owned());
+    }
+}

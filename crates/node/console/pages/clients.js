@@ -1,6 +1,7 @@
 // Who causes the load, the busiest first.
 
 import { h } from "../dom.js";
+import { busiestCards } from "../parts/busiest.js";
 import { answered, card, filterBox } from "../parts/common.js";
 import { usageTable } from "../parts/usage.js";
 
@@ -12,6 +13,7 @@ export function view(state) {
     const aside = filterBox(state, "Find a client or user");
     return [
       h("div.charts", list("users", "Users"), list("addresses", "Addresses"), list("topics", "Topics")),
+      busiestCards(report.busiest),
       card(
         { title: "Busiest clients", aside, name: "clients" },
         usageTable(report, "clients", { limit: 100, filter: state.filter }),

@@ -114,6 +114,7 @@ keys! {
     controller.balance_delay,
     controller.auto_leader_rebalance,
     controller.leader_rebalance_delay,
+    controller.leader_rack,
     controller.moves_per_disk,
     controller.moves_per_broker,
     controller.copyset_peers,

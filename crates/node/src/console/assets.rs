@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = embed![
     "pages/records.js",
     "pages/topic.js",
     "pages/topics.js",
+    "parts/busiest.js",
     "parts/chart.js",
     "parts/common.js",
     "parts/event-list.js",

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use hawser_protocol::peer::status_query::{Answer, Load, Question};
+use hawser_protocol::peer::control::Traffic;
+use hawser_protocol::peer::status_query::{Answer, Busiest, Load, Question};
 use tokio::sync::Mutex;
 
 use super::Console;
@@ -36,8 +37,18 @@ impl Console {
         silent.sort();
         let usage =
             self.status_collector.thread.spawn(async move { usage::merge(&parts) }).await.ok()?;
-        let report = UsageReport { seconds: Load::SECONDS, usage, silent };
+        let busiest = self.busiest(topic.clone()).await;
+        let report = UsageReport { seconds: Load::SECONDS, usage, silent, busiest };
         reports.insert(topic, (Instant::now(), report.clone()));
         Some(report)
+    }
+
+    async fn busiest(&self, topic: Option<String>) -> Option<Busiest> {
+        let level = self.overview.lock().as_ref()?.1.status.features.level;
+        let question = (level >= Traffic::LEVEL).then_some(Question::Busiest { topic })?;
+        match self.status_collector.ask_controllers(question).await? {
+            Answer::Busiest(busiest) => Some(busiest),
+            _ => None,
+        }
     }
 }

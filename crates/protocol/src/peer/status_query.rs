@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use overview::{ClusterEvent, Overview, PartitionView, ReplicaView, Severity, TopicSummary};
 pub use stats::{BrokerStats, DiskStats, SecondStats};
-pub use usage::{Load, Usage, UsageRow};
+pub use usage::{Busiest, Load, PartitionLoad, Usage, UsageRow};
 
 #[derive(Clone, Debug)]
 pub enum Message {
@@ -38,6 +38,8 @@ pub enum Question {
     Partitions { topic: TopicId, first: u32 },
     /// For the active controller: topics that its overview may leave out.
     Topics(TopicSearch),
+    /// For the active controller: the busiest brokers and partitions, of all topics or of one.
+    Busiest { topic: Option<String> },
     /// For a broker: its traffic in each of the last `seconds` seconds.
     BrokerStats { seconds: u32 },
     /// For a broker: the groups that it coordinates.
@@ -103,6 +105,7 @@ pub enum Answer {
     },
     Extents(Vec<Extent>),
     Usage(Usage),
+    Busiest(Busiest),
     /// JSON, for the browser.
     Details(String),
     Failed(String),
@@ -155,6 +158,7 @@ hawser_format::schema! {
         7 Mirrors,
         20 FetchedExtents { 0 partitions: Vec<PartitionId>, 1 within_ms: u64 } [since 5],
         21 Topics(search: TopicSearch) [since 6],
+        22 Busiest { 0 topic: Option<String> } [since 6],
     }
     enum TopicSearch { 0 Id(topic: TopicId), 1 Text(text: String) }
     enum Subject {
@@ -173,6 +177,7 @@ hawser_format::schema! {
         6 Details(json: String),
         7 Failed(why: String),
         8 Topics { 0 topics: Vec<TopicSummary>, 1 left_out: usize } [since 6],
+        9 Busiest(busiest: Busiest) [since 6],
     }
     struct Extent { 0 partition: PartitionId, 1 start: Offset, 2 end: Offset }
     struct GroupLag { 0 group: String, 1 state: String, 2 members: u32, 3 topics: Vec<TopicLag> }

@@ -185,7 +185,7 @@ impl EventText {
             | Operation::ElectUncleanWith { .. }
             | Operation::ElectSurvivor(_) => (Severity::Failure, "hold an unclean election for"),
             Operation::DecideTransaction { .. } => (Severity::Warning, "decide a transaction in"),
-            Operation::Drain { .. } => (Severity::Routine, "drain"),
+            Operation::Drain { .. } | Operation::DrainBrokers(_) => (Severity::Routine, "drain"),
             Operation::Undrain { .. } => (Severity::Routine, "stop draining"),
             Operation::AddController(..) => (Severity::Routine, "add"),
             Operation::RemoveBroker(_)
@@ -193,6 +193,9 @@ impl EventText {
             | Operation::RemoveController(_) => (Severity::Warning, "remove"),
             Operation::Resume(_) => (Severity::Warning, "end the wait of offline partitions, by"),
             Operation::Rebalance => (Severity::Routine, "rebalance"),
+            Operation::SetReplicationFactor { .. } => {
+                (Severity::Routine, "change the replication factor of")
+            }
             Operation::TrustClocks => (Severity::Warning, "trust the clocks of"),
             Operation::RaiseFeatureLevel(_) => (Severity::Warning, "raise the feature level of"),
         };
@@ -217,7 +220,7 @@ fn count_disks(number: usize) -> String {
     if number == 1 { "a disk".into() } else { format!("{number} disks") }
 }
 
-pub(super) fn name_brokers(ids: &[NodeId]) -> String {
+pub fn name_brokers(ids: &[NodeId]) -> String {
     format!("{} {}", if ids.len() == 1 { "broker" } else { "brokers" }, list(ids))
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use hawser_model::metadata::{Address, MoveReason, Uploaded};
-use hawser_model::{DiskId, NodeId, Offset, PartitionId, ProducerId};
+use hawser_model::{DiskId, NodeId, Offset, PartitionId, ProducerId, TopicId};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Outcome;
@@ -50,6 +50,8 @@ pub enum Operation {
         broker: NodeId,
         disk: Option<DiskId>,
     },
+    /// The same for several brokers, none of which is given another's replicas.
+    DrainBrokers(BTreeSet<NodeId>),
     Undrain {
         broker: NodeId,
         disk: Option<DiskId>,
@@ -62,7 +64,7 @@ pub enum Operation {
     AddController(NodeId, Address),
     /// Takes a controller out of the quorum, and then off the list.
     RemoveController(NodeId),
-    /// Evens out brokers and disks now, even if the balancer is off.
+    /// Evens out brokers, disks and leaders now, even if the balancer is off.
     Rebalance,
     /// Adds the last outage, as the wall clocks measure it, to the age of what was written before it.
     TrustClocks,
@@ -70,6 +72,11 @@ pub enum Operation {
     RaiseFeatureLevel(u16),
     /// Ends the wait of offline partitions for absent holders.
     Resume(Resume),
+    /// Adds or drops replicas of each of the topic's partitions, on brokers that the controller chooses.
+    SetReplicationFactor {
+        topic: TopicId,
+        factor: u16,
+    },
 }
 
 /// Which absent holders the offline partitions are to go on without.
@@ -115,6 +122,28 @@ pub struct Plan {
     pub moves: Vec<PlannedMove>,
     /// Anything else that happens, is lost or cannot be done, in words for the operator.
     pub remarks: Vec<String>,
+    /// How many partitions a rebalance gives a preferred leader on another broker.
+    #[serde(default)]
+    pub leader_changes: u32,
+    /// Each broker's, before and after a rebalance.
+    #[serde(default)]
+    pub loads: Vec<(BrokerLoad, BrokerLoad)>,
+}
+
+/// Traffic is that of a second, on average over about the last minute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BrokerLoad {
+    pub broker: NodeId,
+    pub leaders: u32,
+    pub replicas: u32,
+    pub log_bytes: u64,
+    /// These two are what it takes as a leader.
+    pub batches: u64,
+    pub bytes_in: u64,
+    pub bytes_out: u64,
+    /// The bytes that all its replicas take, and those on the disk that takes the most.
+    pub written: u64,
+    pub busiest_disk: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,10 +181,20 @@ hawser_format::schema! {
             0 partition: PartitionId, 1 producer: ProducerId, 2 first_offset: Offset, 3 outcome: Outcome,
         },
         54 ElectUncleanWith { 0 partition: PartitionId, 1 later: Box<Uploaded> } [since 5],
+        71 SetReplicationFactor { 0 topic: TopicId, 1 factor: u16 } [since 6],
+        72 DrainBrokers(brokers: BTreeSet<NodeId>) [since 6],
     }
     struct Resume { 0 without: BTreeSet<NodeId>, 1 empty_disks: bool, 2 restored: bool, 3 in_sync: bool [optional] }
     fixed Place { broker: NodeId, disk: DiskId }
-    struct Plan { 0 moves: Vec<PlannedMove>, 1 remarks: Vec<String> }
+    struct Plan {
+        0 moves: Vec<PlannedMove>, 1 remarks: Vec<String>,
+        2 leader_changes: u32 [since 6, ignorable],
+        3 loads: Vec<(BrokerLoad, BrokerLoad)> [since 6, ignorable],
+    }
+    struct BrokerLoad {
+        0 broker: NodeId, 1 leaders: u32, 2 replicas: u32, 3 log_bytes: u64, 4 batches: u64,
+        5 bytes_in: u64, 6 bytes_out: u64, 7 written: u64, 8 busiest_disk: u64,
+    }
     struct PlannedMove {
         0 topic: String, 1 partition: u32, 2 reason: MoveReason, 3 leaving: Vec<Place>,
         4 joining: Vec<Place>, 5 bytes: u64,

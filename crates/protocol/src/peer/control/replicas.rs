@@ -140,6 +140,11 @@ pub struct Traffic {
     pub followers_bytes_out: u64,
 }
 
+impl Traffic {
+    /// From this feature level on, every broker reports it.
+    pub const LEVEL: hawser_model::FeatureLevel = hawser_model::FeatureLevel::new(6);
+}
+
 /// A replica whose records before this offset cannot fill another's gaps. That one has purged
 /// tombstones there, so they could bring deleted keys back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,10 @@
 
 use std::ops::AddAssign;
 
+use hawser_model::NodeId;
 use serde::{Deserialize, Serialize};
+
+use crate::peer::admin::BrokerLoad;
 
 /// The same traffic, grouped in four ways. Each list has only its busiest rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +47,33 @@ impl AddAssign for Load {
     }
 }
 
+/// Where the load lies, as the active controller has been told.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Busiest {
+    pub brokers: Vec<BrokerLoad>,
+    /// Only the busiest, and those with the most bytes first.
+    pub partitions: Vec<PartitionLoad>,
+}
+
+/// The traffic of a second, on average over about the last minute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionLoad {
+    pub topic: String,
+    pub partition: u32,
+    pub leader: Option<NodeId>,
+    pub batches: u64,
+    pub bytes_in: u64,
+    pub bytes_out: u64,
+    /// It alone has more than a broker's share, which no move can change.
+    pub is_too_hot: bool,
+}
+
 hawser_format::schema! {
+    struct Busiest { 0 brokers: Vec<BrokerLoad>, 1 partitions: Vec<PartitionLoad> }
+    struct PartitionLoad {
+        0 topic: String, 1 partition: u32, 2 leader: Option<NodeId>, 3 batches: u64, 4 bytes_in: u64,
+        5 bytes_out: u64, 6 is_too_hot: bool,
+    }
     struct Usage {
         0 topics: Vec<UsageRow>, 1 users: Vec<UsageRow>, 2 clients: Vec<UsageRow>,
         3 addresses: Vec<UsageRow>,

@@ -1,0 +1,94 @@
+//! Changes the number of replicas of all a topic's partitions. The controller chooses the brokers, so
+//! this pins nothing.
+//!
+//! # Invariant
+//!
+//! Either every partition can be given that many, or nothing is changed.
+
+use std::cmp::Reverse;
+
+use hawser_model::metadata::{MoveReason, ReplicaState};
+use hawser_model::{PartitionId, TopicId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{Place, Plan};
+
+use super::index::place;
+use super::limits::check_limit_on_replicas;
+use super::mover::{Mover, Queue, plan_of, target_places};
+use super::outcome::{Outcome, reject};
+use super::pending::PendingImage;
+use super::placement::usable_brokers;
+use super::racks::in_rack_of;
+use crate::notes::Note;
+
+pub fn set_replication_factor(
+    pending: &mut PendingImage,
+    id: TopicId,
+    factor: u16,
+) -> Outcome<Plan> {
+    let Some(topic) = pending.cluster().topic(id) else {
+        return reject(ErrorCode::UnknownTopicId, "the topic does not exist");
+    };
+    let (factor, brokers) = (usize::from(factor), usable_brokers(pending).len());
+    if !(1..=brokers).contains(&factor) {
+        let why = format!("{factor} replicas cannot be placed on {brokers} usable brokers");
+        return reject(ErrorCode::InvalidReplicationFactor, why);
+    }
+    let default = usize::from(pending.settings().default_replication_factor);
+    if topic.is_internal() && factor < default.min(brokers) {
+        let why = "the brokers' own topics have at least controller.default_replication_factor";
+        return reject(ErrorCode::InvalidReplicationFactor, why);
+    }
+    let (min_isr, counts) =
+        (topic.settings.min_isr, topic.partitions().map(|(id, it)| (id, target_places(it).len())));
+    let due = Vec::from_iter(counts.filter(|it| it.1 != factor));
+    check_limit_on_replicas(pending, due.iter().map(|it| factor.saturating_sub(it.1)).sum())?;
+
+    // Each choice depends on those before it, and any may fail.
+    let mut copy = pending.clone();
+    let mut trial = Mover::new(&mut copy, Queue::Unlimited);
+    let targets =
+        due.iter().map(|it| resize(&mut trial, it.0, factor)).collect::<Outcome<Vec<_>>>()?;
+    let mut mover = Mover::new(pending, Queue::Unlimited);
+    due.iter()
+        .zip(targets)
+        .for_each(|(it, places)| mover.start(it.0, &places, MoveReason::Requested));
+    let mut plan = plan_of(mover.pending, &mover.started);
+    if pending.notes().is_growing(id) {
+        pending.note(Note::Growing(id, false));
+    }
+    if factor < min_isr.into() {
+        plan.remarks.push(format!(
+            "a write will need {factor} in sync, although min.insync.replicas is {min_isr}"
+        ));
+    }
+    Ok(plan)
+}
+
+fn resize(mover: &mut Mover, id: PartitionId, factor: usize) -> Outcome<Vec<Place>> {
+    let mut places = target_places(mover.pending.partition(id));
+    while places.len() != factor {
+        let (pending, brokers) =
+            (&*mover.pending, Vec::from_iter(places.iter().map(|it| it.broker)));
+        if places.len() > factor {
+            let is_in_sync = |at: Place| {
+                let replicas = &pending.partition(id).replicas;
+                replicas.iter().any(|it| place(it) == at && it.state == ReplicaState::InSync)
+            };
+            let least_needed = (0..places.len()).min_by_key(|&slot| {
+                let in_its_rack = in_rack_of(pending.cluster(), brokers[slot], &brokers);
+                let load = pending.index().broker(brokers[slot]).load;
+                (is_in_sync(places[slot]), slot == 0, Reverse((in_its_rack.max(1), load)))
+            });
+            places.remove(least_needed.expect("it has replicas"));
+        } else if let Ok(home) = mover.find_target(id, &brokers, None, |_| true) {
+            places.push(home);
+        } else {
+            let why =
+                format!("no further broker has a healthy disk with space for {}", pending.name(id));
+            return reject(ErrorCode::InvalidReplicaAssignment, why);
+        }
+    }
+    mover.start(id, &places, MoveReason::Requested);
+    Ok(places)
+}
