@@ -12,7 +12,10 @@ use std::time::Duration;
 use hawser_controller::Settings;
 use hawser_model::NodeId;
 use hawser_model::metadata::Partition;
-use hawser_protocol::peer::admin::{Edit, Layout, NewTopic, Operation, Request, SettingsChange};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{
+    Edit, Layout, NewTopic, Operation, Rejection, Reply, Request, SettingsChange,
+};
 
 use crate::rig::{Cost, Rig};
 
@@ -25,16 +28,20 @@ fn main() {
     // For a profiler, one size can be named.
     let mut numbers = std::env::args().filter_map(|argument| argument.parse().ok());
     if let Some(brokers) = numbers.next() {
-        return costs(brokers, numbers.next().unwrap_or(brokers * PARTITIONS_PER_BROKER));
+        let partitions = numbers.next().unwrap_or(brokers * PARTITIONS_PER_BROKER);
+        costs(brokers, partitions);
+        return balancing(brokers, partitions);
     }
     [150, 500, 1000].into_iter().for_each(|it| costs(it, it * PARTITIONS_PER_BROKER));
+    balancing(150, 120_000);
     [Settings::default().copyset_peers, 0].into_iter().for_each(placement);
 }
 
 fn costs(brokers: u32, partitions: u32) {
     println!("\n{brokers} brokers, {partitions} partitions");
     println!("{:<38}{:>10}{:>18}{:>20}", "", "CPU, ms", "longest step, ms", "to each broker, KB");
-    let mut rig = Rig::new(brokers, Settings { repair_grace: GRACE, ..Settings::default() });
+    let settings = Settings { repair_grace: GRACE, auto_balance: false, ..Settings::default() };
+    let mut rig = Rig::new(brokers, settings);
     let rig = &mut rig;
     measure(rig, "register, 2 s", |rig| rig.run_for(2 * SECOND));
     measure(rig, "idle, 1 s", |rig| rig.run_for(SECOND));
@@ -75,6 +82,35 @@ fn costs(brokers: u32, partitions: u32) {
     println!("a snapshot is {} KB", snapshot.len() / 1000);
 }
 
+/// The rows include the reports of all replicas, every second.
+fn balancing(brokers: u32, partitions: u32) {
+    println!("\nbalancing {brokers} brokers, {partitions} partitions");
+    let rig = &mut Rig::new(brokers, Settings { auto_balance: false, ..Settings::default() });
+    rig.run_for(2 * SECOND);
+    create(rig, partitions);
+    rig.start_reporting();
+    rig.run_for(50 * SECOND);
+    measure(rig, "reports alone, 20 s", |rig| rig.run_for(20 * SECOND));
+    measure(rig, "the busiest, for `hawser top`", Rig::ask_for_busiest);
+    measure(rig, "plan a rebalance", |rig| operate(rig, Operation::Rebalance));
+    set(rig, "controller.auto_balance", "true");
+    measure(rig, "balance unasked, 60 s", |rig| rig.run_for(60 * SECOND));
+    measure(rig, "look again, 60 s", |rig| rig.run_for(60 * SECOND));
+    rig.running.extend((1..=10).map(|new| NodeId::new(brokers + new)));
+    rig.run_for(SECOND);
+    measure(rig, "plan for 10 new brokers", |rig| operate(rig, Operation::Rebalance));
+    measure(rig, "fill them unasked, 180 s", |rig| rig.run_for(180 * SECOND));
+    for (what, only_leaders) in [("replicas", false), ("leaders", true)] {
+        let counts = tally(rig, only_leaders);
+        let new = (1..=10).map(|it| counts.get(&NodeId::new(brokers + it)).copied().unwrap_or(0));
+        println!(
+            "  {what} {}, on the new brokers {}",
+            spread(counts.values().copied()),
+            spread(new)
+        );
+    }
+}
+
 fn measure(rig: &mut Rig, what: &str, work: impl FnOnce(&mut Rig)) {
     rig.cost = Cost::default();
     work(rig);
@@ -109,7 +145,12 @@ fn run_until_quiet(rig: &mut Rig) {
 }
 
 fn operate(rig: &mut Rig, operation: Operation) {
-    rig.ask(Request::Operate { operations: vec![operation], dry_run: true });
+    let request = Request::Operate { operations: vec![operation], dry_run: true };
+    let is_planning = |it: &Rejection| it.code == ErrorCode::CoordinatorLoadInProgress.code();
+    while matches!(rig.ask(request.clone()), Reply::Plans(plans) if plans[0].as_ref().is_err_and(is_planning))
+    {
+        rig.run_steps(10);
+    }
 }
 
 /// What bounding the copysets buys and costs, with 150 brokers and 20,000 partitions.

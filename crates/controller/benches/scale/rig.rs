@@ -23,6 +23,7 @@ const HEARTBEATS_PER_REPORT: u64 = 5;
 const RECORDS_PER_STEP: usize = 2000;
 const DISK_BYTES: u64 = 4 << 40;
 const REPLICA_BYTES: u64 = 1 << 30;
+const MEAN_BYTES_PER_SECOND: f64 = 75_000.0;
 
 pub struct Rig {
     controller: Controller,
@@ -105,10 +106,22 @@ impl Rig {
         }
     }
 
+    pub fn ask_for_busiest(&mut self) {
+        let before = thread_cpu();
+        self.controller.busiest(None).expect("it is active");
+        self.cost.cpu = thread_cpu() - before;
+        self.cost.longest_step = self.cost.cpu;
+    }
+
     pub fn start_reporting(&mut self) {
-        for (partition, state) in self.controller.cluster().partitions() {
+        let count = self.cluster().partitions().count();
+        for (number, (partition, state)) in self.controller.cluster().partitions().enumerate() {
+            // Zipf's law with an exponent of 0.6, in a scattered order.
+            let rank = (number * 7919 % count + 1) as f64 / count as f64;
+            let bytes_per_second = (0.4 * MEAN_BYTES_PER_SECOND * rank.powf(-0.6)) as u64;
             for &Replica { id: replica_id, node, .. } in &state.replicas {
-                let (bytes, bytes_per_second, in_conflict) = (REPLICA_BYTES, 75_000, false);
+                let (bytes, in_conflict) = (REPLICA_BYTES, false);
+                let bytes_in = if state.leader == Some(replica_id) { bytes_per_second } else { 0 };
                 let report = ReplicaReport {
                     stale_sources: Vec::new(),
                     torn: Default::default(),
@@ -116,7 +129,12 @@ impl Rig {
                     replica_id,
                     bytes,
                     bytes_per_second,
-                    traffic: Traffic::default(),
+                    traffic: Traffic {
+                        batches: bytes_in / 2000,
+                        bytes_in,
+                        bytes_out: bytes_in,
+                        followers_bytes_out: 0,
+                    },
                     backfill: None,
                     gaps: Vec::new(),
                     in_conflict,

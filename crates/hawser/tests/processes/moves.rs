@@ -12,9 +12,10 @@ use crate::complaint_of;
 use crate::shell::{command, feed, numbers, say};
 
 /// Four brokers, and `scans` with 1,000 records in the first of its twelve partitions. However slow
-/// the machine, nothing is suspected.
+/// the machine, nothing is suspected, and nothing is balanced unasked.
 fn with_records() -> Result<Cluster> {
     let shape = Cluster::builder().brokers(4).controllers(1).set("testing.fault_injection", true);
+    let shape = shape.set("controller.auto_balance", false);
     let timeouts = ["controller.broker_session_timeout", "broker.stall_timeout"];
     let cluster = timeouts.into_iter().fold(shape, |shape, key| shape.set(key, "1h")).start()?;
     say(&cluster, "topic create scans --partitions 12")?;
