@@ -144,10 +144,10 @@ pub struct ProcessSettings {
     pub log_json: bool,
     /// The most threads that take over the sockets when the broker's own thread is saturated.
     pub network_threads: u32,
-    /// The least time from one of the broker's steps to the next, while many clients are active.
-    /// A broker with many peers takes a multiple of it.
+    /// How often the clients' sockets are read, while many clients are active. A broker with many
+    /// peers takes a multiple of it.
     pub batching_interval: Duration,
-    /// The least time from one group commit of a disk to the next, while many clients are active.
+    /// How often the disks begin a group commit, while many clients are active.
     pub fsync_interval: Duration,
     /// How long a controlled shutdown may take before the node exits regardless.
     pub stop_timeout: Duration,

@@ -7,6 +7,7 @@
 //! that have not failed are of disks with the same id. A disk that is too full to be opened is
 //! `Unreadable` once, so that the broker does not wait for it, and `Opening` again once it is open.
 
+mod beat;
 pub mod folders;
 mod fstab;
 mod mounts;
@@ -28,12 +29,13 @@ use hawser_storage::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use self::beat::Beat;
 use self::folders::Folders;
 use crate::api::{DiskHealth, DiskPhase};
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::pace::Rest;
+use crate::pace::Pace;
 use crate::{clock, process, shortage, threads};
 
 /// A look at a path that has taken this long, and is overtaken by a later one, hangs in another folder.
@@ -45,7 +47,7 @@ pub struct Disks {
     configured: Vec<PathBuf>,
     options: Options,
     settings: Settings,
-    between_fsyncs: Rest,
+    beat: Beat,
     folders: Arc<Folders>,
     events: Mailbox<Event>,
     metrics: Arc<Metrics>,
@@ -101,7 +103,7 @@ impl Disks {
     pub fn new(
         owner: Owner,
         config: &Config,
-        between_fsyncs: Rest,
+        pace: Pace,
         folders: Arc<Folders>,
         events: Mailbox<Event>,
         metrics: Arc<Metrics>,
@@ -112,7 +114,7 @@ impl Disks {
             configured: config.disks.clone(),
             options,
             settings,
-            between_fsyncs,
+            beat: Beat::new(pace, events.clone()),
             folders,
             events,
             metrics,
@@ -357,6 +359,7 @@ impl Disks {
         let (mut completions, mut failure) = (Vec::new(), None);
         loop {
             let now = clock::now();
+            let part = (work_queue == WorkQueue::Journal).then(|| self.beat.join());
             let worked = work(&disk, work_queue, now, &mut completions);
             let has_fsynced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
             for completion in &completions {
@@ -366,9 +369,10 @@ impl Disks {
                 }
             }
             let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
-            self.events.send_all(completions.drain(..).map(event));
-            if has_fsynced {
-                self.between_fsyncs.after_round(now.instant);
+            let events = completions.drain(..).map(event);
+            match part {
+                Some(part) => self.beat.leave(part, events, has_fsynced),
+                None => self.events.send_all(events),
             }
             if !worked && !disk.wait(work_queue, clock::now()) {
                 return failure;

@@ -3,6 +3,7 @@
 mod first_window;
 mod movable;
 mod presence;
+mod watcher;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -25,6 +26,7 @@ use crate::shortage;
 pub use first_window::FirstWindow;
 pub use movable::Socket;
 pub use presence::Presence;
+pub use watcher::Watcher;
 
 /// The listen backlog. The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;

@@ -1,19 +1,16 @@
 //! Named threads, with or without an event loop.
 
-use std::cell::Cell;
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_model::Instant;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::pace::Rest;
-use crate::{clock, shortage};
+use crate::shortage;
 
 /// The stack size for threads of which a node may have dozens.
 const SMALL_STACK_BYTES: usize = 512 << 10;
@@ -57,7 +54,9 @@ pub fn spawn_pool(name: &str, most: usize) -> Result<Handle> {
 
 /// An event loop for the calling thread.
 pub fn event_loop() -> Result<Runtime> {
-    build(&mut Builder::new_current_thread())
+    let mut builder = Builder::new_current_thread();
+    builder.enable_all().event_interval(TASKS_PER_ROUND);
+    builder.build().context("cannot make an event loop")
 }
 
 /// Up to `most` threads that share their tasks.
@@ -100,16 +99,6 @@ pub fn spawn_background_event_loop(name: &str, haste: Arc<Notify>) -> Result<Han
     Ok(handle)
 }
 
-/// Like [`spawn_event_loop`], but whenever the thread runs out of work it sleeps as `rest` says, so
-/// that work arrives in batches.
-pub fn spawn_resting_event_loop(name: &str, rest: Rest) -> Result<Handle> {
-    thread_local!(static WOKEN: Cell<Instant> = Cell::default());
-    let mut builder = Builder::new_current_thread();
-    builder.on_thread_unpark(|| WOKEN.set(clock::now().instant));
-    builder.on_thread_park(move || _ = rest.after_round(WOKEN.get()));
-    run_apart(name, build(&mut builder)?)
-}
-
 /// The size of a pool for work that clients can cause at will: half of the cores, but no more than
 /// `most`.
 pub fn pool_size(most: usize) -> usize {
@@ -121,12 +110,8 @@ pub fn processor_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-fn build(builder: &mut Builder) -> Result<Runtime> {
-    builder.enable_all().event_interval(TASKS_PER_ROUND);
-    builder.build().context("cannot make an event loop")
-}
-
-fn run_apart(name: &str, runtime: Runtime) -> Result<Handle> {
+/// Gives an event loop a thread, until the process ends.
+pub fn run_apart(name: &str, runtime: Runtime) -> Result<Handle> {
     let handle = runtime.handle().clone();
     let thread = std::thread::Builder::new().name(name.to_owned());
     thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;

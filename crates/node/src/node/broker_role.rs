@@ -14,10 +14,10 @@ use crate::broker_loop::BrokerLoop;
 use crate::clients::{Clients, Outbox};
 use crate::config::{Config, ProcessSettings, Role};
 use crate::disks::{Disks, folders};
-use crate::io_threads::IoThreads;
+use crate::io_threads::{self, IoThreads};
 use crate::mailbox::Mailbox;
 use crate::mirrors::{Mirrors, Seal};
-use crate::pace::{Crowd, Pace, Rest};
+use crate::pace::{Census, Pace};
 use crate::relay::Relay;
 use crate::socket::Port;
 use crate::status_query::StatusCollector;
@@ -30,23 +30,25 @@ pub struct BrokerThreads {
     pub broker: Arc<IoThreads>,
     pub bulk: Handle,
     pub bulk_haste: Arc<Notify>,
-    crowd: Crowd,
+    pace: Pace,
 }
 
 impl BrokerThreads {
     pub fn start(settings: &ProcessSettings) -> Result<Self> {
-        let (home, crowd) = (threads::spawn_event_loop("broker")?, Crowd::default());
-        // A write passes through a network thread more often than through the state machine, so
-        // those threads batch for half as long.
-        let rest = crowd.rest_of(settings.batching_interval / 2);
+        let pace = Pace::default();
+        let home = io_threads::spawn_thread("broker", &pace)?;
         let other_cores = std::thread::available_parallelism().map_or(0, |it| it.get() - 1);
         let bulk_haste = Arc::default();
         Ok(Self {
-            broker: IoThreads::new(home, other_cores.min(settings.network_threads as usize), rest),
+            broker: IoThreads::new(
+                home,
+                other_cores.min(settings.network_threads as usize),
+                pace.clone(),
+            ),
             // Every chunk passes through it, so the disks' threads slow down with it.
             bulk: threads::spawn_background_event_loop("bulk", Arc::clone(&bulk_haste))?,
             bulk_haste,
-            crowd,
+            pace,
         })
     }
 }
@@ -68,7 +70,6 @@ impl Node<'_> {
             Some(Arc::clone(&self.authenticator)),
             metrics,
         )?;
-        let ProcessSettings { batching_interval, fsync_interval, .. } = self.config.process;
         let awaits_operator = Arc::new(Notify::new());
         let relay = Relay::new(events.clone());
         let to_broker = (events.clone(), Arc::clone(&relay));
@@ -93,8 +94,8 @@ impl Node<'_> {
             mirrors: Arc::clone(&mirrors),
             tiering: self.tiering.clone(),
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
-            disks: self.open_disks(&events, threads.crowd.rest_of(fsync_interval))?,
-            pace: Pace::new(threads.crowd.rest_of(batching_interval)),
+            disks: self.open_disks(&events, threads.pace.clone())?,
+            census: Census::new(threads.pace.clone(), &self.config.process),
             peers: Arc::clone(&self.peers),
             authenticator: self.authenticator.clone(),
             ready: self.admit_when_ready(clients, ports, Arc::clone(&awaits_operator)),
@@ -109,20 +110,10 @@ impl Node<'_> {
         Ok((shared, mirrors))
     }
 
-    fn open_disks(
-        &self,
-        events: &Mailbox<hawser_broker::Event>,
-        between_fsyncs: Rest,
-    ) -> Result<Arc<Disks>> {
+    fn open_disks(&self, events: &Mailbox<hawser_broker::Event>, pace: Pace) -> Result<Arc<Disks>> {
         let (folders, metrics) = (Arc::clone(&self.folders), Arc::clone(&self.metrics));
-        let disks = Disks::new(
-            self.owner.clone(),
-            self.config,
-            between_fsyncs,
-            folders,
-            events.clone(),
-            metrics,
-        );
+        let disks =
+            Disks::new(self.owner.clone(), self.config, pace, folders, events.clone(), metrics);
         for path in self.config.disks.clone() {
             let (outcome, lifecycle) = (disks.open(&path)?, self.lifecycle.clone());
             tokio::spawn(async move {
