@@ -141,6 +141,11 @@ impl Allocator {
         self.is_full
     }
 
+    /// Whether journal files that are not needed should go at once.
+    pub fn is_tight(&self) -> bool {
+        self.is_full || self.spare_bytes() < 8 * self.file_bytes
+    }
+
     /// What can be taken before the disk is full.
     pub fn spare_bytes(&self) -> u64 {
         self.available_bytes.saturating_sub(self.reserve_bytes() + self.least_free_bytes())

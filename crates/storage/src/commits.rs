@@ -15,6 +15,7 @@ mod findings;
 mod order;
 mod request;
 pub mod rewrite;
+pub mod sealing;
 
 use std::collections::VecDeque;
 use std::io;
@@ -28,13 +29,14 @@ use hawser_model::{Instant, ReplicaId};
 use self::brake::Brake;
 use self::order::Order;
 pub use self::request::{Request, Serial};
+use self::sealing::Sealing;
 use crate::allocator::{Allocator, Class};
 use crate::catalog::Catalog;
 use crate::command::Completion;
 use crate::files::Files;
 use crate::fs::BLOCK;
 use crate::journal::group_commit::Layout;
-use crate::journal::{OpenFile, Size, Uncached};
+use crate::journal::{Draft, OpenFile, Size, Uncached};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::pacer::Pacer;
 use crate::record::{Entry, Record};
@@ -50,7 +52,7 @@ const MOST_GROUP_COMMIT_BYTES: u64 = 16 << 20;
 const MOST_FORESEEN_REQUESTS: usize = 64;
 /// Writes wait rather than let a checkpoint be later than this, since recovery replays those files.
 const MOST_FILES_AWAITING_CHECKPOINT: usize = 3;
-/// Sealing a file holds writes up for six fsyncs. So for this many times as long as that took, they go
+/// Sealing a file holds writes up for three to six fsyncs. So for this many times as long as that took, they go
 /// ahead of sealing the next for its age. A slow device would otherwise do little else.
 const REST_PER_SEALING: u32 = 10;
 /// Bounds that rest, since sealing also seems slow if the disk hung meanwhile.
@@ -61,6 +63,7 @@ pub struct Commits {
     opened_at: Instant,
     sealing_rests_until: Instant,
     next_file: JournalId,
+    pub sealing: Sealing,
     /// Freed journal files and outlines that can be reused, each with the time when it was freed.
     /// Each keeps its index meanwhile, or a read of the batches around it would rebuild that.
     pub spares: VecDeque<(Name, Instant)>,
@@ -118,9 +121,16 @@ enum Kind {
     /// Ends the open file, and goes on in the file `next`.
     Seal {
         next: JournalId,
-        spares: Vec<Name>,
-        size: Size,
+        source: Source,
+        /// Whether the rest of the open file is erased at once, and not by maintenance.
+        erases: bool,
     },
+}
+
+/// What the next file is made of.
+enum Source {
+    Draft(Draft),
+    Spares(Vec<Name>, Size),
 }
 
 impl Commits {
@@ -136,6 +146,7 @@ impl Commits {
             opened_at: now,
             sealing_rests_until: now,
             next_file,
+            sealing: Sealing::default(),
             spares: VecDeque::new(),
             checkpointed,
             grace_files: 0,
@@ -233,16 +244,13 @@ impl Commits {
         pacer: &Pacer,
         now: Instant,
     ) -> Option<Job> {
-        let rewrite = self.choose_rewrite(catalog);
+        let rewrite = self.choose_rewrite(catalog, allocator);
         let is_rewrite = rewrite.is_some();
         let kind = rewrite.or_else(|| self.choose(catalog, allocator, pacer, now))?;
-        if let Kind::Seal { spares, .. } = &kind {
-            catalog.garbage.extend(spares.iter().filter_map(|it| it.index()));
-        }
         let (open, head, buffer) = (self.open.clone(), catalog.head(), take(&mut self.buffer));
         let least = Size::least(&catalog.options);
-        let frees_open_file =
-            matches!(kind, Kind::Seal { size, .. } if size == least) && self.is_in_the_way(catalog);
+        let frees_open_file = matches!(kind, Kind::Seal { source: Source::Spares(_, size), .. } if size == least)
+            && self.is_in_the_way(catalog);
         let class = if is_rewrite || frees_open_file || self.is_recovering() {
             Class::Freeing
         } else {
@@ -281,7 +289,7 @@ impl Commits {
 
     /// A rewrite frees space as sorting does, so it may use all of the reserve. A request
     /// that has its space already goes first, since a failed attempt may have left bytes at the head.
-    fn choose_rewrite(&mut self, catalog: &mut Catalog) -> Option<Kind> {
+    fn choose_rewrite(&mut self, catalog: &mut Catalog, allocator: &Allocator) -> Option<Kind> {
         let has_space = |request: &Request| self.open.fits(catalog.head().byte, request.size);
         if self.stranded.is_empty() || self.waiting.front().is_some_and(has_space) {
             return None;
@@ -289,7 +297,8 @@ impl Commits {
         let records = rewrite::records(catalog.filed(), &self.stranded);
         let mut request = Request::internal(records, None);
         if !self.open.fits(catalog.head().byte, request.size) {
-            return self.seal(catalog, Size::least(&catalog.options).holding(request.size));
+            let size = Size::least(&catalog.options).holding(request.size);
+            return self.seal(catalog, allocator, size);
         }
         self.stranded.clear();
         request.serial = self.applied;
@@ -300,7 +309,7 @@ impl Commits {
     /// next file is only as large as the first request needs.
     fn choose(
         &mut self,
-        catalog: &Catalog,
+        catalog: &mut Catalog,
         allocator: &Allocator,
         pacer: &Pacer,
         now: Instant,
@@ -317,11 +326,18 @@ impl Commits {
         let is_first_try = self.space == Space::Enough;
         if self.may_seal(catalog) {
             if is_first_try && self.is_in_the_way(catalog) {
-                return self.seal(catalog, least);
+                return self.seal(catalog, allocator, least);
             } else if is_first_try && is_due || !self.open.fits(head, first) {
+                if !allocator.is_tight()
+                    && let Some(draft) = self.sealing.take_draft(self.next_file, first)
+                {
+                    let source = Source::Draft(draft);
+                    return Some(Kind::Seal { next: draft.id, source, erases: false });
+                }
                 let usual = self.open.next_size(head, first, options);
                 let has_space = !allocator.is_full() && usual.total() <= allocator.spare_bytes();
-                return self.seal(catalog, if has_space { usual } else { least.holding(first) });
+                let size = if has_space { usual } else { least.holding(first) };
+                return self.seal(catalog, allocator, size);
             }
         }
         if now < self.next_commit_at(pacer) {
@@ -341,17 +357,23 @@ impl Commits {
         Some(Kind::Commit(group))
     }
 
-    /// A file of the least size may stay open for ever, so it is never one that holds deleted batches.
-    fn seal(&mut self, catalog: &Catalog, size: Size) -> Option<Kind> {
-        let may_reuse = size.journal > Size::least(&catalog.options).journal;
-        self.may_seal(catalog).then(|| {
-            let spares = [true, false].into_iter().filter(|_| may_reuse).filter_map(|is_journal| {
-                let mut spares = self.spares.iter();
-                let place = spares.position(|it| matches!(it.0, Name::Journal(_)) == is_journal)?;
-                Some(self.spares.remove(place)?.0)
-            });
-            Kind::Seal { next: self.next_file, spares: spares.collect(), size }
+    fn seal(&mut self, catalog: &mut Catalog, allocator: &Allocator, size: Size) -> Option<Kind> {
+        self.may_seal(catalog).then(|| Kind::Seal {
+            next: self.next_file,
+            source: Source::Spares(self.take_spares(catalog, size), size),
+            erases: allocator.is_tight(),
         })
+    }
+
+    /// A file of the least size may stay open for ever, so it is never one that holds deleted batches.
+    fn take_spares(&mut self, catalog: &mut Catalog, size: Size) -> Vec<Name> {
+        let may_reuse = size.journal > Size::least(&catalog.options).journal;
+        let spares = [true, false].into_iter().filter(|_| may_reuse).filter_map(|is_journal| {
+            let mut spares = self.spares.iter();
+            let place = spares.position(|it| matches!(it.0, Name::Journal(_)) == is_journal)?;
+            Some(self.spares.remove(place)?.0)
+        });
+        spares.inspect(|it| catalog.garbage.extend(it.index())).collect()
     }
 
     fn may_seal(&self, catalog: &Catalog) -> bool {
@@ -375,8 +397,9 @@ impl Commits {
                 let records = vec![Record::bare(Entry::Raise(level))];
                 catalog.apply(records, &job.layout).expect("it concerns no replica");
             }
-            Kind::Seal { next, .. } => {
+            Kind::Seal { next, erases, .. } => {
                 catalog.contents.head.byte = job.layout.end;
+                self.sealing.note_sealed((!erases).then(|| catalog.head()), began_at);
                 catalog.continue_in(next);
                 self.next_file = next.next();
                 self.opened_at = began_at;
@@ -386,12 +409,14 @@ impl Commits {
             Kind::Commit(group) => {
                 let batches =
                     group.records.iter().filter(|it| matches!(it.entry, Entry::Appended(..)));
-                pacer.note_commit(began_at, took, job.layout.end - job.head.byte, batches.count());
-                self.brake.note_commit(began_at, job.layout.end - job.head.byte, &catalog.options);
-                let bytes = (job.layout.end - job.head.byte) as f64;
-                self.ample_bytes = ((bytes * LONG_GROUP_COMMIT.div_duration_f64(took)) as u64)
+                let (bytes, batches) = (job.layout.end - job.head.byte, batches.count());
+                pacer.note_commit(began_at, took, bytes, batches);
+                self.brake.note_commit(began_at, bytes, &catalog.options);
+                self.ample_bytes = ((bytes as f64 * LONG_GROUP_COMMIT.div_duration_f64(took))
+                    as u64)
                     .clamp(USUAL_GROUP_COMMIT_BYTES, MOST_GROUP_COMMIT_BYTES);
                 self.has_changes |= !group.records.is_empty();
+                self.sealing.last_write_at = Some(began_at);
                 self.applied = group.serial;
                 group.apply(catalog, &job.layout, out);
             }
@@ -434,15 +459,24 @@ impl Job {
                 *layout = write(open, &group.records)?;
                 files.indexes.add(head.file, &group.records, &layout.frames);
             }
-            Kind::Seal { next, spares, size } => {
-                let new_bytes = if spares.is_empty() { size.total() } else { BLOCK };
-                let create = || OpenFile::create(folder, *next, *size, spares);
-                let new = folder.reserve.spend(*grant, new_bytes, create)?;
+            Kind::Seal { next, source, erases } => {
+                let new = match source {
+                    Source::Draft(draft) => {
+                        folder.reserve.spend(*grant, 0, || OpenFile::of_draft(folder, *draft))?
+                    }
+                    Source::Spares(spares, size) => {
+                        let new_bytes = if spares.is_empty() { size.total() } else { BLOCK };
+                        let create = || OpenFile::create(folder, *next, *size, spares);
+                        folder.reserve.spend(*grant, new_bytes, create)?
+                    }
+                };
                 *layout = write(open, &[Record::bare(Entry::Continue(*next))])?;
                 files.indexes.add(*next, &[], &[]);
                 *open = new;
-                OpenFile::seal(folder, head.file.at(layout.end))?;
-                folder.reserve.replenish(*grant)?;
+                if *erases {
+                    OpenFile::seal(folder, head.file.at(layout.end))?;
+                    folder.reserve.replenish(*grant)?;
+                }
             }
         }
         Ok(())

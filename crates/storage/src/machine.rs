@@ -39,6 +39,7 @@ pub struct Machine {
 
 pub enum Job {
     Journal(commits::Job),
+    Sealing(commits::sealing::Job),
     Metadata(metadata_file::Job),
     Maintenance(maintenance::Job),
     Read(Box<reads::Job>),
@@ -209,6 +210,10 @@ impl Machine {
                     .map(Job::Journal)
             }
             WorkQueue::Maintenance => {
+                let Self { commits, catalog, allocator, .. } = self;
+                if let Some(job) = commits.next_sealing_job(catalog, allocator, now.instant) {
+                    return Some(Job::Sealing(job));
+                }
                 let job = self
                     .maintain(now, out, |maintenance, pacer, cx| maintenance.next_job(pacer, cx));
                 job.map(Job::Maintenance)
@@ -252,6 +257,7 @@ impl Machine {
                 out.extend(self.maintenance.free_space.usage_after(&out[earlier..], catalog));
             }
             Job::Journal(job) => self.commits.put_off(job),
+            Job::Sealing(job) => self.commits.finish_sealing_job(job, &mut self.catalog),
             Job::Metadata(job) => self.catalog.metadata_file.finish(job, had_space, out),
             Job::Maintenance(job) => self.maintain(began, out, |maintenance, pacer, cx| {
                 maintenance.finish(job, had_space, read_bytes, pacer, cx)
@@ -269,8 +275,9 @@ impl Machine {
     /// Which other queue to wake, because what this one has just done may have given it work.
     pub fn roused_by(&self, queue: WorkQueue) -> Option<WorkQueue> {
         match queue {
-            WorkQueue::Journal => (self.maintenance.follows_journal(&self.catalog, &self.commits))
-                .then_some(WorkQueue::Maintenance),
+            WorkQueue::Journal => (self.maintenance.follows_journal(&self.catalog, &self.commits)
+                || self.commits.has_sealing_job(&self.catalog, &self.allocator))
+            .then_some(WorkQueue::Maintenance),
             WorkQueue::Maintenance if self.catalog.metadata_file.is_corrupt() => {
                 Some(WorkQueue::Metadata)
             }
@@ -306,6 +313,7 @@ impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         match self {
             Self::Journal(job) => job.run(files),
+            Self::Sealing(job) => job.run(&files.folder),
             Self::Metadata(job) => job.run(&files.folder),
             Self::Maintenance(job) => job.run(files),
             Self::Read(job) => job.run(files),

@@ -36,7 +36,7 @@ use self::rereading::Rereader;
 use self::retention::Retainer;
 use self::scrub::Scrub;
 pub use self::scrub::{Bookmark, SegmentCheck};
-use self::sorter::{FILES_PER_PASS, Sorter};
+use self::sorter::Sorter;
 use self::turns::{Pacing, Turns};
 use crate::allocator::Class;
 use crate::catalog::{Catalog, Survey};
@@ -375,11 +375,12 @@ impl Maintenance {
         .then(|| cx.allocator.spare_bytes());
     }
 
-    /// Marks spare journal files as garbage. As many as one checkpoint usually frees are kept for reuse,
+    /// Marks spare journal files as garbage. As many as the journal has lately used are kept for reuse,
     /// unless they stay unused for long or free space is short.
     fn drop_spares(&self, cx: &mut Context) {
         let (options, is_tight) = (&cx.catalog.options, cx.is_space_tight());
-        let most = if is_tight { 0 } else { FILES_PER_PASS + 1 + 2 * cx.commits.grace_files };
+        let recent = cx.commits.sealing.recent_files(options, cx.now.instant);
+        let most = if is_tight { 0 } else { 5.max(2 * recent) + 2 * cx.commits.grace_files };
         while let Some(&(name, since)) = cx.commits.spares.front()
             && (cx.commits.spares.len() > most || cx.now.instant - since > options.journal_file_age)
         {

@@ -33,6 +33,9 @@ pub enum Name {
     Journal(JournalId),
     Index(JournalId),
     Outline(JournalId),
+    /// The files that are about to become that journal file and its outline.
+    DraftJournal(JournalId),
+    DraftOutline(JournalId),
     Segment(ReplicaId, FileId),
     State(ReplicaId, FileId),
     /// A second copy of that file of producer state, byte for byte.
@@ -86,6 +89,8 @@ impl Name {
             "journal" => Self::Journal(JournalId(number.ok()?)),
             "index" => Self::Index(JournalId(number.ok()?)),
             "outline" => Self::Outline(JournalId(number.ok()?)),
+            "next" => Self::DraftJournal(JournalId(number.ok()?)),
+            "next-outline" => Self::DraftOutline(JournalId(number.ok()?)),
             "segment" => Self::Segment(replica_id.ok()?, FileId(number.ok()?)),
             "state" => Self::State(replica_id.ok()?, FileId(number.ok()?)),
             "twin" => Self::Twin(replica_id.ok()?, FileId(number.ok()?)),
@@ -102,13 +107,13 @@ impl Name {
         if let Self::Journal(id) = self { Some(Self::Index(id)) } else { None }
     }
 
-    /// A number that no other file of the disk has, but for its twin and the files without records.
+    /// A number that no other file of the disk has, but for its twin, its draft and the files without records.
     pub fn serial(self) -> u64 {
         match self {
-            Self::Journal(file) => file.0 << 2,
+            Self::Journal(file) | Self::DraftJournal(file) => file.0 << 2,
             Self::Index(file) => file.0 << 2 | 1,
             Self::Segment(_, file) | Self::State(_, file) | Self::Twin(_, file) => file.0 << 2 | 2,
-            Self::Outline(file) => (file.0 + 2) << 2 | 3,
+            Self::Outline(file) | Self::DraftOutline(file) => (file.0 + 2) << 2 | 3,
             Self::ScrubBookmark | Self::Metadata | Self::NewMetadata => 3,
             Self::Reserve => 7,
         }
@@ -121,6 +126,8 @@ impl fmt::Display for Name {
             Self::Journal(file) => write!(f, "{:08}.journal", file.0),
             Self::Index(file) => write!(f, "{:08}.index", file.0),
             Self::Outline(file) => write!(f, "{:08}.outline", file.0),
+            Self::DraftJournal(file) => write!(f, "{:08}.next", file.0),
+            Self::DraftOutline(file) => write!(f, "{:08}.next-outline", file.0),
             Self::Segment(replica_id, file) => write!(f, "{replica_id}-{:08}.segment", file.0),
             Self::State(replica_id, file) => write!(f, "{replica_id}-{:08}.state", file.0),
             Self::Twin(replica_id, file) => write!(f, "{replica_id}-{:08}.twin", file.0),

@@ -175,6 +175,7 @@ fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
     for &name in listed {
         match name {
             Name::Journal(id) | Name::Index(id) | Name::Outline(id) => next = next.max(id.next()),
+            Name::DraftJournal(id) | Name::DraftOutline(id) => next = next.max(id.next()),
             Name::Segment(_, id) | Name::State(_, id) | Name::Twin(_, id) => {
                 catalog.retire_file_id(id)
             }

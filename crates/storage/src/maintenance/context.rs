@@ -20,7 +20,6 @@ pub struct Context<'a> {
 impl Context<'_> {
     /// Whether journal files that are not needed should go at once.
     pub fn is_space_tight(&self) -> bool {
-        self.allocator.is_full()
-            || self.allocator.spare_bytes() < 8 * self.catalog.options.journal_file_bytes
+        self.allocator.is_tight()
     }
 }

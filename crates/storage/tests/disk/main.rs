@@ -24,6 +24,7 @@ mod resuming;
 mod retention;
 mod reuse;
 mod rig;
+mod sealing;
 mod search;
 mod settled;
 mod sharing;
