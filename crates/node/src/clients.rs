@@ -156,7 +156,7 @@ impl Clients {
                 id.0,
                 Arc::clone(&self).serve(
                     id,
-                    (stream.of_client(), Arc::clone(&listener)),
+                    (stream, Arc::clone(&listener)),
                     permit,
                     eviction_pool.enter(client),
                 ),

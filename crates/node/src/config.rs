@@ -144,8 +144,8 @@ pub struct ProcessSettings {
     pub log_json: bool,
     /// The most threads that take over the sockets when the broker's own thread is saturated.
     pub network_threads: u32,
-    /// How often the clients' sockets are read, while many clients are active. A broker with many
-    /// peers takes a multiple of it.
+    /// How often a broker takes requests and feeds its followers, while many clients are active. One
+    /// with many peers takes a multiple of it.
     pub batching_interval: Duration,
     /// How often the disks begin a group commit, while many clients are active.
     pub fsync_interval: Duration,

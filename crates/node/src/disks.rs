@@ -7,7 +7,6 @@
 //! that have not failed are of disks with the same id. A disk that is too full to be opened is
 //! `Unreadable` once, so that the broker does not wait for it, and `Opening` again once it is open.
 
-mod beat;
 pub mod folders;
 mod fstab;
 mod mounts;
@@ -29,13 +28,12 @@ use hawser_storage::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use self::beat::Beat;
 use self::folders::Folders;
 use crate::api::{DiskHealth, DiskPhase};
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::pace::Pace;
+use crate::pace::{Timetable, sleep_until};
 use crate::{clock, process, shortage, threads};
 
 /// A look at a path that has taken this long, and is overtaken by a later one, hangs in another folder.
@@ -47,7 +45,7 @@ pub struct Disks {
     configured: Vec<PathBuf>,
     options: Options,
     settings: Settings,
-    beat: Beat,
+    timetable: Timetable,
     folders: Arc<Folders>,
     events: Mailbox<Event>,
     metrics: Arc<Metrics>,
@@ -103,7 +101,7 @@ impl Disks {
     pub fn new(
         owner: Owner,
         config: &Config,
-        pace: Pace,
+        timetable: Timetable,
         folders: Arc<Folders>,
         events: Mailbox<Event>,
         metrics: Arc<Metrics>,
@@ -114,7 +112,7 @@ impl Disks {
             configured: config.disks.clone(),
             options,
             settings,
-            beat: Beat::new(pace, events.clone()),
+            timetable,
             folders,
             events,
             metrics,
@@ -358,8 +356,7 @@ impl Disks {
     ) -> Option<String> {
         let (mut completions, mut failure) = (Vec::new(), None);
         loop {
-            let now = clock::now();
-            let part = (work_queue == WorkQueue::Journal).then(|| self.beat.join());
+            let (now, next_beat) = (clock::now(), self.timetable.next_beat());
             let worked = work(&disk, work_queue, now, &mut completions);
             let has_fsynced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
             for completion in &completions {
@@ -369,10 +366,9 @@ impl Disks {
                 }
             }
             let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
-            let events = completions.drain(..).map(event);
-            match part {
-                Some(part) => self.beat.leave(part, events, has_fsynced),
-                None => self.events.send_all(events),
+            self.events.send_all(completions.drain(..).map(event));
+            if has_fsynced {
+                sleep_until(next_beat);
             }
             if !worked && !disk.wait(work_queue, clock::now()) {
                 return failure;

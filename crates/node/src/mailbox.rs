@@ -60,6 +60,11 @@ impl<T> Mailbox<T> {
     pub fn receive_now(&self, batch: &mut Vec<T>) {
         self.0.lock().swap(batch);
     }
+
+    /// Moves only the items that are `wanted` to `batch`.
+    pub fn receive_only(&self, wanted: impl Fn(&T) -> bool, batch: &mut Vec<T>) {
+        batch.extend(self.0.lock().items.extract_if(.., |it| wanted(it)));
+    }
 }
 
 impl<T> Contents<T> {

@@ -1,105 +1,131 @@
 //! The one clock of a write: trades a little latency for much less work when many clients write at once.
 //!
-//! A message to a peer and a group commit cost nearly the same however little they carry. So while many
-//! clients are active (a *crowd*), their sockets are read once a *round*, and the disks begin their group
-//! commits together, on a *beat*. Nothing else waits: feeds, pulls and fsyncs are taken as they come. A few
-//! clients cannot fill a round, and are likely to be waiting for their responses, so they meet neither.
+//! A wake-up, a message to a peer and a group commit each cost nearly the same however little they
+//! carry. So while many clients are active (a *crowd*), a broker keeps to a timetable:
 //!
-//! Rounds and beats fall on multiples of their length in the time of day, and lengths differ by powers of
-//! two. Brokers whose clocks agree thus feed each other together, just before a beat.
+//! | when | what |
+//! |---|---|
+//! | each *round* | It takes clients' requests and disks' completions, and so sends each peer one feed and one pull |
+//! | each *look*, between rounds | It takes only what its peers have sent, and so stores their batches and answers its clients |
+//! | each *beat*, just after a look | Its disks begin a group commit, unless they are still in the last |
+//!
+//! All fall on multiples of their lengths in the time of day. So brokers whose clocks agree send
+//! together, and what one sends in a round is taken in the next look of the others. In between the threads
+//! sleep, and what arrives wakes nobody.
+//!
+//! A few clients cannot fill a round, and are likely to be waiting for their responses. Without a crowd
+//! everything is therefore taken as it comes.
 //!
 //! # Invariant
 //!
-//! The time of day decides only where in its period a round or a beat falls. Whatever that clock does,
-//! neither is ever further off than its length.
+//! The time of day decides only where in its period something falls. Whatever that clock does, nothing is
+//! further off than its length.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use hawser_broker::{ConnectionId, Effect, Event};
 use hawser_model::{Instant, NodeId, Set};
 use hawser_protocol::peer::Channel;
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::task::yield_now;
 
 use crate::clock;
 use crate::config::ProcessSettings;
+use crate::mailbox::Mailbox;
 
 /// There is a crowd if this many connections send requests within one [`WINDOW`].
 const CROWD: usize = 48;
-/// A smaller crowd gets shorter rounds and beats, roughly in proportion.
+/// For a smaller crowd the timetable is shorter, roughly in proportion.
 const FULL_CROWD: usize = 256;
 const WINDOW: Duration = Duration::from_millis(100);
-/// Each round and each beat costs a message to every peer. So a round lasts one batching interval for
-/// every this many that were sent live replication traffic in the last window.
+/// A round costs a message to every peer. So it lasts one batching interval for every this many that
+/// were sent live replication traffic in the last window.
 const PEERS_PER_INTERVAL: usize = 3;
 const MAX_INTERVALS: usize = 8;
 
-/// Tells any thread when the next round or beat is.
+/// The timetable, for the threads that follow it.
 #[derive(Clone, Default)]
-pub struct Pace(watch::Sender<Lengths>);
+pub struct Timetable(Arc<Mutex<Lengths>>);
 
-/// Zero for what is not waited for.
+/// Zero for what is not waited for. They change only by powers of two, so that brokers which differ in
+/// them still meet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Lengths {
     round: Duration,
+    look: Duration,
     beat: Duration,
+    /// How often a network thread wakes.
+    relay: Duration,
 }
 
-/// Counts the crowd and the peers, on the broker's thread, and sets the pace by them.
-pub struct Census {
-    pace: Pace,
+/// The pace of the broker's own thread, which also sets the timetable.
+pub struct Pace {
+    timetable: Timetable,
     settings: Lengths,
+    next_round: Instant,
+    /// Whether the step's events are those of a look.
+    has_looked: bool,
     window_start: Instant,
     heard: Set<ConnectionId>,
     peers: Set<NodeId>,
 }
 
+impl Timetable {
+    /// It comes after the look in the middle of a round, by when that look's step has usually ended.
+    pub fn next_beat(&self) -> Instant {
+        let Lengths { round, look, beat, .. } = *self.0.lock();
+        next_multiple(beat, round / 2 + look * 2 / 3)
+    }
+
+    /// It comes between two looks, so that each side finds what the other has just left for it.
+    pub fn next_relay(&self) -> Instant {
+        let relay = self.0.lock().relay;
+        next_multiple(relay, relay / 2)
+    }
+
+    fn next_look(&self) -> Instant {
+        let look = self.0.lock().look;
+        next_multiple(look, Duration::ZERO)
+    }
+}
+
+/// It has passed if there is no period.
+fn next_multiple(period: Duration, phase: Duration) -> Instant {
+    if period.is_zero() {
+        return Instant::default();
+    }
+    let time_of_day = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_else(|it| it.duration());
+    let past = (time_of_day.saturating_sub(phase).as_nanos() + *SKEW) % period.as_nanos();
+    // Rounding must not leave it before the multiple, or that would come twice.
+    clock::instant() + (period - Duration::from_nanos(past as u64) + Duration::from_micros(2))
+}
+
+static SKEW: std::sync::LazyLock<u128> = std::sync::LazyLock::new(|| {
+    std::env::var("X_SKEW").map_or(0, |_| rand::random::<u32>().into())
+});
+
+pub fn sleep_until(time: Instant) {
+    std::thread::sleep(time - clock::instant());
+}
+
 impl Pace {
-    pub async fn until_crowd_is(&self, present: bool) {
-        _ = self.0.subscribe().wait_for(|it| it.round.is_zero() != present).await;
+    pub fn new(timetable: Timetable, settings: &ProcessSettings) -> Self {
+        let (round, beat) = (settings.batching_interval, settings.fsync_interval);
+        let settings = Lengths { round, look: round / 2, beat, relay: round / 2 };
+        let (next_round, has_looked, window_start, heard, peers) = Default::default();
+        Self { timetable, settings, next_round, has_looked, window_start, heard, peers }
     }
 
-    /// `None` if clients are not made to wait.
-    pub fn next_round(&self) -> Option<Instant> {
-        let round = self.0.borrow().round;
-        next_multiple(round, Duration::ZERO)
-    }
-
-    /// It comes half a round after a round, by when that one's feeds have usually arrived. `None` if
-    /// group commits are not made to wait.
-    pub fn next_beat(&self) -> Option<Instant> {
-        let Lengths { round, beat } = *self.0.borrow();
-        next_multiple(beat, round / 2)
-    }
-
-    #[cfg(test)]
-    pub fn set(&self, length: Duration) {
-        self.0.send_replace(Lengths { round: length, beat: length });
-    }
-}
-
-fn next_multiple(period: Duration, phase: Duration) -> Option<Instant> {
-    (!period.is_zero()).then(|| {
-        let time_of_day = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_else(|it| it.duration());
-        let past = time_of_day.saturating_sub(phase).as_nanos() % period.as_nanos();
-        // Rounding must not leave it before the multiple, or that would come twice.
-        clock::instant() + (period - Duration::from_nanos(past as u64)) + Duration::from_micros(2)
-    })
-}
-
-impl Census {
-    pub fn new(pace: Pace, settings: &ProcessSettings) -> Self {
-        let settings = Lengths { round: settings.batching_interval, beat: settings.fsync_interval };
-        let (window_start, heard, peers) = Default::default();
-        Self { pace, settings, window_start, heard, peers }
-    }
-
-    pub fn note_events(&mut self, events: &[Event], now: Instant) {
+    pub fn begin_step(&mut self, events: &[Event], now: Instant) {
         if now - self.window_start >= WINDOW {
-            let lengths = self.lengths();
-            self.pace.0.send_if_modified(|it| std::mem::replace(it, lengths) != lengths);
+            *self.timetable.0.lock() = self.lengths();
             self.window_start = now;
             self.heard.clear();
             self.peers.clear();
+        }
+        if !self.has_looked {
+            self.next_round = next_multiple(self.timetable.0.lock().round, Duration::ZERO);
         }
         for event in events {
             match event {
@@ -110,25 +136,51 @@ impl Census {
         }
     }
 
-    pub fn note_effects(&mut self, effects: &[Effect]) {
+    pub fn end_step(&mut self, effects: &[Effect]) {
         self.peers.extend(effects.iter().filter_map(|effect| match effect {
             Effect::Send { to, message } if message.channel() == Channel::Live => Some(*to),
             _ => None,
         }));
     }
 
-    fn lengths(&self) -> Lengths {
-        let (Lengths { round, beat }, crowd) = (self.settings, self.heard.len());
-        if crowd < CROWD {
-            return Lengths::default();
+    /// Returns when a round is due, or when a look has moved something to `events`. Each yield lets this
+    /// thread's sockets be written and read, however busy the disks keep it.
+    pub async fn between_steps(&mut self, mailbox: &Mailbox<Event>, events: &mut Vec<Event>) {
+        let mut next_look = self.timetable.next_look();
+        yield_now().await;
+        while events.is_empty() && clock::instant() < self.next_round {
+            sleep_until(next_look.min(self.next_round));
+            next_look = self.timetable.next_look();
+            yield_now().await;
+            if clock::instant() < self.next_round {
+                mailbox.receive_only(is_replication, events);
+            }
         }
-        let divisor = (FULL_CROWD / (crowd * 3 / 4).next_power_of_two()) as u32;
+        self.has_looked = !events.is_empty();
+    }
+
+    fn lengths(&self) -> Lengths {
+        let (Lengths { round, beat, relay, .. }, crowd) = (self.settings, self.heard.len());
         let intervals =
             1 << (self.peers.len() / PEERS_PER_INTERVAL).clamp(1, MAX_INTERVALS).ilog2();
-        let round = if intervals > 1 { round * intervals } else { round / divisor };
-        // Whoever turns the beat off means it.
-        Lengths { round, beat: if beat.is_zero() { beat } else { (beat / divisor).max(round) } }
+        if crowd < CROWD {
+            Lengths::default()
+        } else if intervals > 1 {
+            let round = round * intervals;
+            // Whoever turns the beat off means it.
+            let beat = if beat.is_zero() { beat } else { beat.max(round) };
+            Lengths { round, look: round / 4, beat, relay }
+        } else {
+            let divisor = (FULL_CROWD / (crowd * 3 / 4).next_power_of_two()) as u32;
+            let [round, beat, relay] = [round, beat, relay].map(|it| it / divisor);
+            Lengths { round, look: round / 2, beat, relay }
+        }
     }
+}
+
+/// All of a link's messages are taken alike, so they keep their order.
+fn is_replication(event: &Event) -> bool {
+    matches!(event, Event::Message { message, .. } if message.channel() == Channel::Live)
 }
 
 #[cfg(test)]
@@ -142,13 +194,13 @@ mod tests {
 
     use super::*;
 
+    fn feed() -> Message {
+        Message::Feed(Feed::Reset(Session { follower: BrokerEpoch::new(1), serial: 1 }))
+    }
+
     /// The round and the beat, in microseconds.
-    fn lengths_after(census: &mut Census, connections: u64, peers: u32) -> [u128; 2] {
-        let session = Session { follower: BrokerEpoch::new(1), serial: 1 };
-        let feed = |peer| Effect::Send {
-            to: NodeId::new(peer),
-            message: Message::Feed(Feed::Reset(session)),
-        };
+    fn lengths_after(pace: &mut Pace, connections: u64, peers: u32) -> [u128; 2] {
+        let send = |peer| Effect::Send { to: NodeId::new(peer), message: feed() };
         let ask = |connection| {
             let key = ApiKey::ApiVersions;
             let header = Header { key, version: 0, correlation_id: 0, client_id: None };
@@ -158,32 +210,55 @@ mod tests {
                 request,
             }
         };
-        census.note_effects(&Vec::from_iter((1..=peers).chain(1..=peers).map(feed)));
-        census.note_events(&Vec::from_iter((0..connections).map(ask)), census.window_start);
-        census.note_events(&[], census.window_start + WINDOW);
-        let Lengths { round, beat } = *census.pace.0.borrow();
+        pace.end_step(&Vec::from_iter((1..=peers).chain(1..=peers).map(send)));
+        pace.begin_step(&Vec::from_iter((0..connections).map(ask)), pace.window_start);
+        pace.begin_step(&[], pace.window_start + WINDOW);
+        let Lengths { round, beat, .. } = *pace.timetable.0.lock();
         [round, beat].map(|it| it.as_micros())
     }
 
-    fn census() -> Census {
-        Census::new(Pace::default(), &ProcessSettings::default())
+    fn pace() -> Pace {
+        Pace::new(Timetable::default(), &ProcessSettings::default())
     }
 
     #[test]
     fn a_few_clients_wait_for_nothing_and_a_small_crowd_briefly() {
-        let mut census = census();
-        let lengths = [47, 64, 5000, 1].map(|it| lengths_after(&mut census, it, 2));
+        let mut pace = pace();
+        let lengths = [47, 64, 5000, 1].map(|it| lengths_after(&mut pace, it, 2));
         assert_eq!(lengths, [[0, 0], [250, 500], [1000, 2000], [0, 0]]);
-        assert_eq!((census.pace.next_round(), census.pace.next_beat()), (None, None));
+        assert!(pace.timetable.next_look().max(pace.timetable.next_beat()) <= clock::instant());
     }
 
     #[test]
     fn rounds_and_beats_lengthen_with_the_number_of_busy_peers_and_shorten_again() {
-        let mut census = census();
-        let lengths = [0, 5, 14, 149, 2].map(|it| lengths_after(&mut census, 1000, it));
+        let mut pace = pace();
+        let lengths = [0, 5, 14, 149, 2].map(|it| lengths_after(&mut pace, 1000, it));
         assert_eq!(
             lengths.map(|it| it.map(|us| us / 1000)),
             [[1, 2], [1, 2], [4, 4], [8, 8], [1, 2]]
         );
+    }
+
+    #[tokio::test]
+    async fn a_look_takes_only_replication_and_leaves_the_rest_in_order_for_the_round() {
+        let (mut pace, mailbox, mut events) = (pace(), Mailbox::new(), Vec::new());
+        lengths_after(&mut pace, 1000, 2);
+        pace.next_round = clock::instant() + Duration::from_secs(3600);
+        let [gone, also_gone] = [1, 2].map(|it| Event::Disconnected(ConnectionId(it)));
+        mailbox.send_all([
+            gone,
+            Event::Message { from: NodeId::new(2), message: feed() },
+            also_gone,
+        ]);
+
+        pace.between_steps(&mailbox, &mut events).await;
+
+        assert!(matches!(std::mem::take(&mut events)[..], [Event::Message { .. }]));
+        mailbox.receive_now(&mut events);
+        use Event::Disconnected;
+        assert!(matches!(
+            events[..],
+            [Disconnected(ConnectionId(1)), Disconnected(ConnectionId(2))]
+        ));
     }
 }

@@ -3,7 +3,6 @@
 mod first_window;
 mod movable;
 mod presence;
-mod watcher;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -26,7 +25,6 @@ use crate::shortage;
 pub use first_window::FirstWindow;
 pub use movable::Socket;
 pub use presence::Presence;
-pub use watcher::Watcher;
 
 /// The listen backlog. The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;

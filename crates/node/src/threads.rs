@@ -1,15 +1,18 @@
 //! Named threads, with or without an event loop.
 
+use std::cell::Cell;
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use hawser_model::Instant;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::pace::{Timetable, sleep_until};
 use crate::shortage;
 
 /// The stack size for threads of which a node may have dozens.
@@ -54,9 +57,7 @@ pub fn spawn_pool(name: &str, most: usize) -> Result<Handle> {
 
 /// An event loop for the calling thread.
 pub fn event_loop() -> Result<Runtime> {
-    let mut builder = Builder::new_current_thread();
-    builder.enable_all().event_interval(TASKS_PER_ROUND);
-    builder.build().context("cannot make an event loop")
+    build(&mut Builder::new_current_thread())
 }
 
 /// Up to `most` threads that share their tasks.
@@ -99,6 +100,16 @@ pub fn spawn_background_event_loop(name: &str, haste: Arc<Notify>) -> Result<Han
     Ok(handle)
 }
 
+/// Like [`spawn_event_loop`], but whenever the thread runs out of work it sleeps as the timetable says, so
+/// that work arrives in batches.
+pub fn spawn_resting_event_loop(name: &str, timetable: Timetable) -> Result<Handle> {
+    thread_local!(static NEXT_RELAY: Cell<Instant> = Cell::default());
+    let mut builder = Builder::new_current_thread();
+    builder.on_thread_unpark(move || NEXT_RELAY.set(timetable.next_relay()));
+    builder.on_thread_park(|| sleep_until(NEXT_RELAY.get()));
+    run_apart(name, build(&mut builder)?)
+}
+
 /// The size of a pool for work that clients can cause at will: half of the cores, but no more than
 /// `most`.
 pub fn pool_size(most: usize) -> usize {
@@ -110,8 +121,12 @@ pub fn processor_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-/// Gives an event loop a thread, until the process ends.
-pub fn run_apart(name: &str, runtime: Runtime) -> Result<Handle> {
+fn build(builder: &mut Builder) -> Result<Runtime> {
+    builder.enable_all().event_interval(TASKS_PER_ROUND);
+    builder.build().context("cannot make an event loop")
+}
+
+fn run_apart(name: &str, runtime: Runtime) -> Result<Handle> {
     let handle = runtime.handle().clone();
     let thread = std::thread::Builder::new().name(name.to_owned());
     thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;

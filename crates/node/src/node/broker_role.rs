@@ -14,10 +14,10 @@ use crate::broker_loop::BrokerLoop;
 use crate::clients::{Clients, Outbox};
 use crate::config::{Config, ProcessSettings, Role};
 use crate::disks::{Disks, folders};
-use crate::io_threads::{self, IoThreads};
+use crate::io_threads::IoThreads;
 use crate::mailbox::Mailbox;
 use crate::mirrors::{Mirrors, Seal};
-use crate::pace::{Census, Pace};
+use crate::pace::{Pace, Timetable};
 use crate::relay::Relay;
 use crate::socket::Port;
 use crate::status_query::StatusCollector;
@@ -30,25 +30,24 @@ pub struct BrokerThreads {
     pub broker: Arc<IoThreads>,
     pub bulk: Handle,
     pub bulk_haste: Arc<Notify>,
-    pace: Pace,
+    timetable: Timetable,
 }
 
 impl BrokerThreads {
     pub fn start(settings: &ProcessSettings) -> Result<Self> {
-        let pace = Pace::default();
-        let home = io_threads::spawn_thread("broker", &pace)?;
+        let (home, timetable) = (threads::spawn_event_loop("broker")?, Timetable::default());
         let other_cores = std::thread::available_parallelism().map_or(0, |it| it.get() - 1);
         let bulk_haste = Arc::default();
         Ok(Self {
             broker: IoThreads::new(
                 home,
                 other_cores.min(settings.network_threads as usize),
-                pace.clone(),
+                timetable.clone(),
             ),
             // Every chunk passes through it, so the disks' threads slow down with it.
             bulk: threads::spawn_background_event_loop("bulk", Arc::clone(&bulk_haste))?,
             bulk_haste,
-            pace,
+            timetable,
         })
     }
 }
@@ -94,8 +93,8 @@ impl Node<'_> {
             mirrors: Arc::clone(&mirrors),
             tiering: self.tiering.clone(),
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
-            disks: self.open_disks(&events, threads.pace.clone())?,
-            census: Census::new(threads.pace.clone(), &self.config.process),
+            disks: self.open_disks(&events, threads.timetable.clone())?,
+            pace: Pace::new(threads.timetable.clone(), &self.config.process),
             peers: Arc::clone(&self.peers),
             authenticator: self.authenticator.clone(),
             ready: self.admit_when_ready(clients, ports, Arc::clone(&awaits_operator)),
@@ -110,10 +109,20 @@ impl Node<'_> {
         Ok((shared, mirrors))
     }
 
-    fn open_disks(&self, events: &Mailbox<hawser_broker::Event>, pace: Pace) -> Result<Arc<Disks>> {
+    fn open_disks(
+        &self,
+        events: &Mailbox<hawser_broker::Event>,
+        timetable: Timetable,
+    ) -> Result<Arc<Disks>> {
         let (folders, metrics) = (Arc::clone(&self.folders), Arc::clone(&self.metrics));
-        let disks =
-            Disks::new(self.owner.clone(), self.config, pace, folders, events.clone(), metrics);
+        let disks = Disks::new(
+            self.owner.clone(),
+            self.config,
+            timetable,
+            folders,
+            events.clone(),
+            metrics,
+        );
         for path in self.config.disks.clone() {
             let (outcome, lifecycle) = (disks.open(&path)?, self.lifecycle.clone());
             tokio::spawn(async move {

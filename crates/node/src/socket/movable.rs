@@ -2,42 +2,26 @@
 //!
 //! # Invariant
 //!
-//! A socket is watched by the thread that last used it, so what arrives wakes that thread alone. A
-//! client's is left to that thread's [`Watcher`] while there is a crowd. Whoever waits for a socket is
-//! woken when it moves.
+//! A socket is watched by the event loop of the thread that last used it, so what arrives wakes
+//! that thread alone.
 
 use std::io::{self, IoSlice};
-use std::mem::replace;
-use std::net::Shutdown;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::thread::{self, ThreadId};
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-
-use super::watcher::{Batched, READ, WRITE, Watcher};
 
 /// One task may read and write it at once, through two references.
 pub struct Socket(pub(super) Arc<Mutex<Watched>>);
 
 pub(super) struct Watched {
     /// `None` if registering the socket with another thread's event loop failed.
-    pub stream: Option<Stream>,
+    pub stream: Option<TcpStream>,
     by: ThreadId,
-    is_clients: bool,
-    /// Who has last had to wait, to read and to write.
-    waiting: [Option<Waker>; 2],
-}
-
-pub(super) enum Stream {
-    Prompt(TcpStream),
-    Batched(Batched),
 }
 
 thread_local! {
@@ -46,59 +30,25 @@ thread_local! {
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        let (stream, by) = (Some(Stream::Prompt(stream)), THIS_THREAD.with(|id| *id));
-        Self(Mutex::new(Watched { stream, by, is_clients: false, waiting: [None, None] }).into())
-    }
-
-    /// While there is a crowd, it is then read only once a round.
-    pub fn of_client(self) -> Self {
-        self.0.lock().is_clients = true;
-        self
+        Self(Mutex::new(Watched { stream: Some(stream), by: THIS_THREAD.with(|id| *id) }).into())
     }
 
     /// Ends the connection with a reset, once its last user has dropped it.
     pub fn reset(self) {
-        if let Some(stream) = &self.0.lock().stream {
-            _ = SockRef::from(stream).set_linger(Some(Duration::ZERO));
-        }
+        _ = self.0.lock().stream.as_ref().map(TcpStream::set_zero_linger);
     }
 
     fn poll_here<T>(
         &self,
-        direction: usize,
-        context: &mut Context,
-        poll: impl FnOnce(&mut Stream, &mut Context) -> Poll<io::Result<T>>,
+        poll: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
         let (mut watched, here) = (self.0.lock(), THIS_THREAD.with(|id| *id));
-        let is_batched = watched.is_clients && Watcher::is_here();
-        let has_moved = replace(&mut watched.by, here) != here;
-        let is_misplaced = |it: &mut _| has_moved || matches!(it, Stream::Batched(_)) != is_batched;
-        if let Some(stream) = watched.stream.take_if(is_misplaced) {
-            watched.waiting.iter_mut().filter_map(Option::take).for_each(Waker::wake);
-            let stream = match stream {
-                Stream::Prompt(it) => it.into_std()?,
-                Stream::Batched(it) => it.into_std()?,
-            };
-            watched.stream = Some(match is_batched {
-                true => Stream::Batched(Batched::new(stream)?),
-                false => Stream::Prompt(TcpStream::from_std(stream)?),
-            });
+        if std::mem::replace(&mut watched.by, here) != here
+            && let Some(stream) = watched.stream.take()
+        {
+            watched.stream = Some(TcpStream::from_std(stream.into_std()?)?);
         }
-        let outcome = poll(watched.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?, context);
-        if outcome.is_pending() {
-            let waker = context.waker();
-            watched.waiting[direction].get_or_insert_with(|| waker.clone()).clone_from(waker);
-        }
-        outcome
-    }
-}
-
-impl AsFd for Stream {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        match self {
-            Self::Prompt(it) => it.as_fd(),
-            Self::Batched(it) => it.stream.as_fd(),
-        }
+        poll(Pin::new(watched.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
     }
 }
 
@@ -110,10 +60,7 @@ macro_rules! read_and_write {
                 context: &mut Context,
                 buffer: &mut ReadBuf,
             ) -> Poll<io::Result<()>> {
-                self.poll_here(READ, context, |stream, context| match stream {
-                    Stream::Prompt(it) => Pin::new(it).poll_read(context, buffer),
-                    Stream::Batched(it) => it.poll_read(context, buffer),
-                })
+                self.poll_here(|stream| stream.poll_read(context, buffer))
             }
         }
 
@@ -123,10 +70,7 @@ macro_rules! read_and_write {
                 context: &mut Context,
                 bytes: &[u8],
             ) -> Poll<io::Result<usize>> {
-                self.poll_here(WRITE, context, |stream, context| match stream {
-                    Stream::Prompt(it) => Pin::new(it).poll_write(context, bytes),
-                    Stream::Batched(it) => it.poll_write(context, &[IoSlice::new(bytes)]),
-                })
+                self.poll_here(|stream| stream.poll_write(context, bytes))
             }
 
             fn poll_write_vectored(
@@ -134,10 +78,7 @@ macro_rules! read_and_write {
                 context: &mut Context,
                 pieces: &[IoSlice],
             ) -> Poll<io::Result<usize>> {
-                self.poll_here(WRITE, context, |stream, context| match stream {
-                    Stream::Prompt(it) => Pin::new(it).poll_write_vectored(context, pieces),
-                    Stream::Batched(it) => it.poll_write(context, pieces),
-                })
+                self.poll_here(|stream| stream.poll_write_vectored(context, pieces))
             }
 
             fn is_write_vectored(&self) -> bool {
@@ -149,10 +90,7 @@ macro_rules! read_and_write {
             }
 
             fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-                self.poll_here(WRITE, context, |stream, context| match stream {
-                    Stream::Prompt(it) => Pin::new(it).poll_shutdown(context),
-                    Stream::Batched(it) => Poll::Ready(it.stream.shutdown(Shutdown::Write)),
-                })
+                self.poll_here(|stream| stream.poll_shutdown(context))
             }
         }
     };

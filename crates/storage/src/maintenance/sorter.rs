@@ -19,8 +19,8 @@ use std::time::Duration;
 use hawser_model::Instant;
 
 use self::calm::Calm;
+pub use self::pass::Job;
 use self::pass::Pass;
-pub use self::pass::{FILES_PER_PASS, Job};
 use self::review::Goal;
 pub use self::review::Review;
 use super::context::Context;
