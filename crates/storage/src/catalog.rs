@@ -84,7 +84,7 @@ pub struct Catalog {
     unfiled: Unfiled,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Contents {
     /// Where the next group commit goes.
     pub head: JournalPosition,

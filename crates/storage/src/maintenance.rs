@@ -138,7 +138,7 @@ impl Maintenance {
             retainer: Retainer::default(),
             fills: Fills::default(),
             compactor: Compactor::new(label.key),
-            checkpointer: Checkpointer::new(label.clone(), checkpoint_files),
+            checkpointer: Checkpointer::new(checkpoint_files),
             sorter: Sorter::new(catalog, now),
             scrub: Scrub::new(bookmark, label.disk, &catalog.options, now),
             rereader: Rereader::default(),

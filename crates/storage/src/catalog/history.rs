@@ -17,7 +17,7 @@ use super::transient::Transient;
 use crate::name::{FileId, JournalId};
 use crate::segment::{Segment, Sorted};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct History {
     /// By first offset.
     extents: BTreeMap<Offset, Extent>,

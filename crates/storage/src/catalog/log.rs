@@ -30,7 +30,7 @@ use crate::state_file::names;
 /// A read goes through at most this many segments.
 const MOST_SOURCES: usize = 64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Log {
     pub partition: PartitionId,
     /// The log start offset.
@@ -57,6 +57,7 @@ pub struct Log {
 }
 
 /// A batch that is durable, but may yet be truncated.
+#[derive(Clone)]
 pub struct Uncommitted {
     pub header: BatchHeader,
     pub position: JournalPosition,

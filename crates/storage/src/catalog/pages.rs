@@ -19,7 +19,7 @@ pub enum Page {
     Lost,
 }
 
-#[derive(Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Pages(Vec<Page>);
 
 hawser_format::schema! {

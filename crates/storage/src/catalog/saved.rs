@@ -12,7 +12,7 @@ use super::transient::Transient;
 use crate::name::FileId;
 use crate::state_file::StateFile;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Saved {
     /// The state reflects every batch before this offset.
     pub at: Offset,

@@ -3,7 +3,7 @@
 use hawser_format::{Format, Reader, Shape, Unreadable, Writer};
 
 /// Is written as nothing, and read back as the default.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Transient<T>(pub T);
 
 impl<T: Default> Format for Transient<T> {

@@ -19,10 +19,9 @@ use hawser_model::{Instant, ReplicaId};
 
 use super::context::Context;
 use super::holes::{self, Holes};
-use crate::catalog::{Log, Punched, Survey};
+use crate::catalog::{Contents, Log, Punched, Survey};
 use crate::checkpoint::CheckpointFiles;
 use crate::files::Files;
-use crate::folder::Label;
 use crate::name::{JournalId, Name};
 use crate::pacer::Cost;
 use crate::state_file::{StateFile, names};
@@ -34,7 +33,6 @@ const LEAST_INLINE_BYTES: u64 = 2048;
 const MOST_GRACE_FILES: u64 = 7;
 
 pub struct Checkpointer {
-    label: Label,
     files: CheckpointFiles,
     /// Whether to take a checkpoint although no file has been sealed since the last.
     pub is_wanted: bool,
@@ -54,16 +52,34 @@ enum Step {
 }
 
 pub enum Job {
-    Index { head: JournalId, stored: Option<JournalId> },
-    State { replica_id: ReplicaId, file: StateFile, pieces: Vec<Bytes> },
-    Page { replica_id: ReplicaId, number: u32, file: StateFile, body: Bytes },
-    Catalog { files: CheckpointFiles, bytes: Vec<u8>, head: JournalId, holes: Option<holes::Plan> },
+    Index {
+        head: JournalId,
+        stored: Option<JournalId>,
+    },
+    State {
+        replica_id: ReplicaId,
+        file: StateFile,
+        pieces: Vec<Bytes>,
+    },
+    Page {
+        replica_id: ReplicaId,
+        number: u32,
+        file: StateFile,
+        body: Bytes,
+    },
+    Catalog {
+        files: CheckpointFiles,
+        /// A copy, which becomes `bytes` without the lock that the journal needs.
+        contents: Option<Box<Contents>>,
+        bytes: Vec<u8>,
+        head: JournalId,
+        holes: Option<holes::Plan>,
+    },
 }
 
 impl Checkpointer {
-    pub fn new(label: Label, files: CheckpointFiles) -> Self {
+    pub fn new(files: CheckpointFiles) -> Self {
         Self {
-            label,
             files,
             is_wanted: false,
             rests_until: Instant::default(),
@@ -116,8 +132,8 @@ impl Checkpointer {
             let punched = cx.catalog.contents.punched.remove(&unused);
             self.freed.push((unused, end, punched));
         }
-        let bytes = self.files.encode(&self.label, &cx.catalog.contents);
-        Job::Catalog { files: self.files, bytes, head, holes }
+        let contents = Some(cx.catalog.contents.clone().into());
+        Job::Catalog { files: self.files, contents, bytes: Vec::new(), head, holes }
     }
 
     pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
@@ -148,7 +164,7 @@ impl Checkpointer {
                     self.step = Some(Step::States(Vec::new()));
                 }
             }
-            Job::Catalog { files, head, bytes, holes } => {
+            Job::Catalog { files, head, bytes, holes, .. } => {
                 (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
                 if had_space {
                     let outlines = cx.catalog.drop_outlines(head);
@@ -205,7 +221,10 @@ impl Job {
                 *file = file.append(folder, *replica_id, std::slice::from_ref(body))?;
                 Ok(Cost::of_write(2 * body.len() as u64))
             }
-            Self::Catalog { files, bytes, .. } => {
+            Self::Catalog { files, contents, bytes, .. } => {
+                if let Some(contents) = contents.take() {
+                    *bytes = files.encode(&folder.label, &contents);
+                }
                 files.write(&*folder.fs, bytes)?;
                 Ok(Cost { read_bytes: 0, written_bytes: 2 * bytes.len() as u64, operations: 6 })
             }
