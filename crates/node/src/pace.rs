@@ -96,14 +96,10 @@ fn next_multiple(period: Duration, phase: Duration) -> Instant {
         return Instant::default();
     }
     let time_of_day = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_else(|it| it.duration());
-    let past = (time_of_day.saturating_sub(phase).as_nanos() + *SKEW) % period.as_nanos();
+    let past = time_of_day.saturating_sub(phase).as_nanos() % period.as_nanos();
     // Rounding must not leave it before the multiple, or that would come twice.
     clock::instant() + (period - Duration::from_nanos(past as u64) + Duration::from_micros(2))
 }
-
-static SKEW: std::sync::LazyLock<u128> = std::sync::LazyLock::new(|| {
-    std::env::var("X_SKEW").map_or(0, |_| rand::random::<u32>().into())
-});
 
 pub fn sleep_until(time: Instant) {
     std::thread::sleep(time - clock::instant());

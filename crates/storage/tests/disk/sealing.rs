@@ -9,7 +9,11 @@ use crate::rig::{REPLICA, Rig, batches, quiet};
 
 fn queue(rig: &mut Rig, range: Range<u64>) {
     let committed = Offset::new(range.end);
-    rig.queue(vec![Change::Append { replica_id: REPLICA, batches: batches(range), committed }]);
+    rig.queue(vec![Change::Append {
+        replica_id: REPLICA,
+        batches: batches(range).into(),
+        committed,
+    }]);
 }
 
 /// Writes until several files have been sealed, and the next has been made. Returns the log's end.
