@@ -11,6 +11,7 @@
 //! because [admission](crate::admission) keeps queues shorter than the timeout. A broker whose
 //! disks keep up sends no reports.
 
+mod background;
 mod debts;
 
 use std::cmp::Reverse;
@@ -21,7 +22,7 @@ use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::DebtReport;
 use hawser_protocol::peer::pull::BacklogReport;
-use hawser_replication::LateLap;
+use hawser_replication::Laps;
 
 use crate::clock::Every;
 use debts::Debts;
@@ -136,8 +137,14 @@ impl OverloadDetector {
         }
     }
 
-    pub fn take_late_lap(&mut self, lap: LateLap, timeout: Duration, now: Instant) {
-        self.debts.add(lap, self.for_followers.0.max(1.0), timeout, now);
+    pub fn take_laps(&mut self, laps: &mut Laps, timeout: Duration, now: Instant) {
+        laps.longest_on_peers
+            .take()
+            .into_iter()
+            .for_each(|it| self.debts.background.note_usual(it, now));
+        for lap in laps.late.drain(..) {
+            self.debts.add(lap, self.for_followers.0.max(1.0), timeout, now);
+        }
     }
 
     /// The controller compares these with other brokers' reports, and gives the verdict.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use hawser_model::{ClusterNow, Instant, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::control::Proposal;
 use hawser_protocol::peer::pull::Progress;
-use hawser_replication::LateLap;
+use hawser_replication::Laps;
 use hawser_storage::Ticket;
 
 use super::ReplicaManager;
@@ -58,7 +58,7 @@ pub struct Settled {
     /// With each follower's leader.
     progress: Vec<(NodeId, ReplicaId, Progress)>,
     proposals: Vec<(ReplicaId, Proposal)>,
-    late_laps: Vec<LateLap>,
+    laps: Laps,
     /// With how long each wait took.
     ended_waits: Vec<(Waiter, Result<(), InDoubt>, Duration)>,
     changed_partitions: Vec<PartitionId>,
@@ -112,10 +112,8 @@ impl ReplicaManager {
             for (replica_id, proposal) in take(&mut settled.proposals) {
                 self.reports.propose(env, replica_id, proposal);
             }
-            for lap in settled.late_laps.drain(..) {
-                let timeout = env.view.config.settings.stall_timeout;
-                self.overload_detector.take_late_lap(lap, timeout, env.view.now());
-            }
+            let timeout = env.view.config.settings.stall_timeout;
+            self.overload_detector.take_laps(&mut settled.laps, timeout, env.view.now());
             for (waiter, result, waited) in settled.ended_waits.drain(..) {
                 self.commit_latency.observe(waited);
                 env.out.wake(waiter, Outcome::Committed(result));
@@ -173,7 +171,7 @@ impl Settling<'_> {
         let Some((leader, log)) = replica.as_leader() else { return false };
         leader.advance_commit(log);
         let margin = view.config.settings.slow_replica_margin;
-        leader.time_replicas(log, &view.cluster, margin, view.now(), |it| out.late_laps.push(it));
+        leader.time_replicas(log, &view.cluster, margin, view.now(), &mut out.laps);
         let (timeout, now) = (view.config.settings.stall_timeout, self.overload_time);
         if let Some(proposal) = leader.review(partition, log, &view.cluster, timeout, now) {
             out.proposals.push((replica_id, proposal.clone()));

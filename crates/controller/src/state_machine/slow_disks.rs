@@ -6,16 +6,16 @@
 //!
 //! # Invariant
 //!
-//! A disk is marked only if its debt is a stall timeout beyond several times that of its broker's peers.
-//! So brokers that are late by turns, as on a crowded machine, excuse each other. No disk is marked if
+//! A disk is marked only if its debt is a stall timeout beyond several times that of its broker's peers,
+//! or its waits are several times theirs and have lasted, or it stalls again and again where few others do. So brokers that are late by turns, as on a crowded machine, excuse each other. No disk is marked if
 //! that would make more than a fifth of the brokers, rounded up, have a marked one. The marks are in
 //! the metadata. A new controller knows no more than those, and starts each probation afresh.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::metadata::{Broker, BrokerState};
+use hawser_model::metadata::{Broker, BrokerState, DiskState};
 use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::admin::{Place, Slowness};
 use hawser_protocol::peer::control::DebtReport;
@@ -29,6 +29,12 @@ use crate::rules::Health;
 const LIMIT_PERCENT: u32 = 100;
 /// A debt is excused up to this multiple of the peers' debts.
 const BAD_LUCK: u32 = 4;
+/// A debt is a share of the time, so where all are often late, none can be a multiple of the others'.
+/// One of this size is excused only by peers whose own late writes wait more than a third as long.
+const LASTING_PERCENT: u32 = 250;
+const MUCH_LONGER: u32 = 3;
+/// A disk that stalls again within this time after a stall is slow.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(30);
 const BROKERS_PER_SLOW_ONE: usize = 5;
 /// For how long a marked disk must keep up. That doubles each time it is marked, up to the longest.
 const FIRST_PROBATION: Duration = Duration::from_secs(5);
@@ -42,6 +48,19 @@ pub struct SlowDisks {
     reports: BTreeMap<NodeId, Vec<DebtReport>>,
     /// For the disks that are marked, or were lately.
     probations: BTreeMap<Place, Probation>,
+    /// For the disks that are stalled, or were within [`RELAPSE_WITHIN`].
+    stalls: BTreeMap<Place, Stalls>,
+}
+
+struct Stalls {
+    last_seen: Instant,
+    has_recovered: bool,
+}
+
+/// What the other brokers' debts excuse.
+struct Excuse {
+    percent: u32,
+    wait: Duration,
 }
 
 struct Probation {
@@ -78,24 +97,60 @@ impl SlowDisks {
         for id in Vec::from_iter(marked.map(|it| it.id)) {
             self.review_marks(pending, &testimony, id);
         }
-        self.mark_the_slowest(pending, &testimony);
+        let relapsed = self.note_stalls(pending);
+        self.mark_the_slowest(pending, &testimony, &relapsed);
+    }
+
+    /// Returns the disks that are stalled for the second time or more, unless too many brokers have stalls.
+    fn note_stalls(&mut self, pending: &PendingImage) -> Vec<Place> {
+        let (now, mut relapsed) = (pending.now(), Vec::new());
+        for broker in live_brokers(pending) {
+            for (&disk, _) in broker.disks.iter().filter(|it| it.1.state == DiskState::Stalled) {
+                let (place, first) = (
+                    Place { broker: broker.id, disk },
+                    Stalls { last_seen: now, has_recovered: false },
+                );
+                let stalls = self.stalls.entry(place).or_insert(first);
+                stalls.last_seen = now;
+                relapsed.extend(stalls.has_recovered.then_some(place));
+            }
+        }
+        self.stalls.retain(|&place, it| {
+            it.has_recovered |= pending.health(place) == Health::Healthy;
+            now - it.last_seen < RELAPSE_WITHIN
+        });
+        let brokers = BTreeSet::from_iter(self.stalls.keys().map(|it| it.broker));
+        if brokers.len() <= most_slow_brokers(pending) { relapsed } else { Vec::new() }
     }
 
     /// One broker at a time, since its mark may discredit its word against another.
-    fn mark_the_slowest(&mut self, pending: &mut PendingImage, testimony: &Testimony) {
-        let live = || pending.cluster().brokers().filter(|it| it.state == BrokerState::Live);
-        let has_room = live().filter(|it| has_mark(it)).count()
-            < live().count().div_ceil(BROKERS_PER_SLOW_ONE);
-        let is_outlier = |&(from, debt): &(NodeId, DebtReport)| {
-            debt.percent >= LIMIT_PERCENT
-                && !pending.is_slow(debt.place)
-                && pending.health(debt.place) >= Health::Degraded
-                && (debt.percent - LIMIT_PERCENT) / BAD_LUCK
-                    >= testimony.debt_of_peers(pending, debt.place.broker, from)
+    fn mark_the_slowest(
+        &mut self,
+        pending: &mut PendingImage,
+        testimony: &Testimony,
+        relapsed: &[Place],
+    ) {
+        let has_room =
+            live_brokers(pending).filter(|it| has_mark(it)).count() < most_slow_brokers(pending);
+        let is_outlier = |&&(from, debt): &&(NodeId, DebtReport)| {
+            debt.stands_out && debt.percent >= LIMIT_PERCENT && {
+                let excuse = testimony.excuse(pending, debt.place.broker, from);
+                (debt.percent - LIMIT_PERCENT) / BAD_LUCK >= excuse.percent
+                    || debt.percent >= LASTING_PERCENT && debt.wait >= excuse.wait * MUCH_LONGER
+            }
         };
-        let suspects = live().filter(|it| has_room || has_mark(it));
-        let outliers = suspects.flat_map(|it| testimony.about(it.id)).filter(|it| is_outlier(it));
-        let outliers = Vec::from_iter(outliers.map(|it| it.1));
+        let may_be_marked = |place: Place| {
+            !pending.is_slow(place)
+                && pending.health(place) >= Health::Degraded
+                && (has_room || has_mark(pending.broker(place.broker)))
+        };
+        let debts = live_brokers(pending).flat_map(|it| testimony.about(it.id));
+        let debts = debts.filter(|it| may_be_marked(it.1.place)).filter(is_outlier);
+        let (percent, wait, peers_wait, stands_out) = Default::default();
+        let relapsed = relapsed.iter().filter(|&&it| may_be_marked(it));
+        let relapsed =
+            relapsed.map(|&place| DebtReport { place, percent, wait, peers_wait, stands_out });
+        let outliers = Vec::from_iter(debts.map(|it| it.1).chain(relapsed));
         let Some(worst) = outliers.iter().max_by_key(|it| it.percent) else { return };
         let id = worst.place.broker;
         let is_found = |place: &Place| outliers.iter().any(|it| it.place == *place);
@@ -111,7 +166,7 @@ impl SlowDisks {
         });
     }
 
-    /// A marked disk keeps up while its debt is under half of the limit, or no more than its peers'.
+    /// A marked disk keeps up while its debt is under half of the limit, or neither it nor its waits are beyond its peers'.
     fn review_marks(&mut self, pending: &mut PendingImage, testimony: &Testimony, id: NodeId) {
         let (now, mut recovered) = (pending.now(), Vec::new());
         for place in places_of(pending.broker(id)).filter(|&it| pending.is_slow(it)) {
@@ -124,7 +179,9 @@ impl SlowDisks {
             let debts = testimony.about(id).iter().filter(|it| it.1.place == place);
             let worst = debts.max_by_key(|it| it.1.percent);
             let is_late = worst.is_some_and(|&(from, debt)| {
-                debt.percent > testimony.debt_of_peers(pending, id, from).max(LIMIT_PERCENT / 2)
+                let excuse = testimony.excuse(pending, id, from);
+                debt.percent > LIMIT_PERCENT / 2
+                    && (debt.percent > excuse.percent || debt.wait >= excuse.wait * MUCH_LONGER)
             });
             probation.slowness = worst.map(|it| slowness_in(&it.1)).unwrap_or_default();
             if is_late || pending.health(place) == Health::Degraded {
@@ -158,21 +215,36 @@ impl Testimony {
         self.0.get(&broker).map_or(&[], Vec::as_slice)
     }
 
-    /// The greatest debt among the unmarked disks of the brokers that share partitions with the suspect.
+    /// The greatest debt, and the longest wait, among the unmarked disks of the brokers that share partitions with the suspect.
     /// If there are more than two of those, one may be slow by itself, and is passed over. The
     /// suspect's own word counts only if it is also the accuser.
-    fn debt_of_peers(&self, pending: &PendingImage, suspect: NodeId, accuser: NodeId) -> u32 {
-        let debt_of = |&peer: &NodeId| {
+    fn excuse(&self, pending: &PendingImage, suspect: NodeId, accuser: NodeId) -> Excuse {
+        let worst_of = |&peer: &NodeId| {
             let counts = |(from, debt): &&(NodeId, DebtReport)| {
                 (*from != suspect || *from == accuser) && !pending.is_slow(debt.place)
             };
-            self.about(peer).iter().filter(counts).map(|it| it.1.percent).max().unwrap_or(0)
+            let debts = self.about(peer).iter().filter(counts);
+            debts.fold((0, Duration::ZERO), |most, (_, it)| {
+                (most.0.max(it.percent), most.1.max(it.wait))
+            })
         };
         let peers = pending.index().broker(suspect).peers.keys().filter(|&&it| it != suspect);
-        let mut debts = Vec::from_iter(peers.map(debt_of));
-        debts.sort_unstable_by_key(|&it| Reverse(it));
-        debts.get(usize::from(debts.len() > 2)).copied().unwrap_or(0)
+        let (percents, waits) = peers.map(worst_of).unzip();
+        Excuse { percent: greatest_shared(percents), wait: greatest_shared(waits) }
     }
+}
+
+fn greatest_shared<T: Copy + Default + Ord>(mut values: Vec<T>) -> T {
+    values.sort_unstable_by_key(|&it| Reverse(it));
+    values.get(usize::from(values.len() > 2)).copied().unwrap_or_default()
+}
+
+fn live_brokers(pending: &PendingImage) -> impl Iterator<Item = &Broker> {
+    pending.cluster().brokers().filter(|it| it.state == BrokerState::Live)
+}
+
+fn most_slow_brokers(pending: &PendingImage) -> usize {
+    live_brokers(pending).count().div_ceil(BROKERS_PER_SLOW_ONE)
 }
 
 fn has_mark(broker: &Broker) -> bool {

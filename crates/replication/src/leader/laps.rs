@@ -36,8 +36,16 @@ pub struct LateLap {
     pub peers_took: Duration,
 }
 
+/// The laps that have ended, in any number of partitions.
+#[derive(Debug, Default)]
+pub struct Laps {
+    pub late: Vec<LateLap>,
+    /// The longest that a write has taken on all replicas but its slowest. No one replica can lengthen it.
+    pub longest_on_peers: Option<Duration>,
+}
+
 impl Leader {
-    /// Ends and begins laps, and reports those that have ended late. `now` is on a clock that does
+    /// Ends and begins laps. `now` is on a clock that does
     /// not run slow.
     pub fn time_replicas(
         &mut self,
@@ -45,7 +53,7 @@ impl Leader {
         cluster: &Cluster,
         margin: Duration,
         now: Instant,
-        mut report: impl FnMut(LateLap),
+        laps: &mut Laps,
     ) {
         let has_appended = std::mem::replace(&mut self.timed_end, log.end()) < log.end();
         let own = self.own_durable(log);
@@ -74,13 +82,14 @@ impl Leader {
             if has_appended && durable.is_some() {
                 slot.get_or_insert(Lap { end: log.end(), began: now, peers_took: None });
             }
+            laps.longest_on_peers = laps.longest_on_peers.max(ended.and_then(|it| it.peers_took));
             if let Some(Lap { began, peers_took: Some(peers_took), .. }) = ended
                 && let took = now - began
                 && took > (peers_took * MUCH_SLOWER).max(peers_took + margin)
                 && let Some(replica) = self.confirmed.replica(id)
             {
                 let place = Place { broker: replica.node, disk: replica.disk };
-                report(LateLap { place, took, peers_took });
+                laps.late.push(LateLap { place, took, peers_took });
             }
         }
     }

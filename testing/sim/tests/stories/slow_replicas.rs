@@ -5,6 +5,7 @@ mod shared;
 use std::time::Duration;
 
 use hawser_protocol::peer::admin::Slowness;
+use hawser_sim::dice::Dice;
 use hawser_sim::world::LinkPace;
 
 use crate::stage::*;
@@ -167,6 +168,56 @@ fn a_broker_that_pauses_again_and_again_is_named_and_not_its_peers() {
         fleet.write_for(millis(1700));
     }
     fleet.does_without(B);
+}
+
+#[test]
+fn in_a_calm_cluster_the_second_pause_is_enough() {
+    let mut fleet = Fleet::new(6);
+    fleet.write_for(seconds(11));
+    for (rest, in_sync) in [(2700, 6), (700, 0)] {
+        fleet.sim.pause(B);
+        fleet.write_for(millis(300));
+        fleet.sim.resume(B);
+        fleet.write_for(millis(rest));
+        assert_eq!(fleet.in_sync_on(B), in_sync);
+    }
+    fleet.does_without(B);
+}
+
+#[test]
+fn a_disk_that_stalls_again_and_again_stays_out_in_between() {
+    let mut fleet = Fleet::new(3);
+    let scans = fleet.partitions[0];
+    let disk = fleet.sim.disk_holding(scans, A);
+    let returns = [(); 6].map(|()| {
+        fleet.sim.drive(disk).pace = Pace::Hung;
+        fleet.write_for(seconds(2));
+        fleet.sim.drive(disk).pace = Pace::Normal;
+        let is_back = |it: &Fleet| it.sim.state(scans, A) == Some(InSync);
+        fleet.write_until(seconds(12), is_back).is_some()
+    });
+    assert!(returns[0] && returns[3..] == [false; 3], "{returns:?}");
+    assert!(fleet.write_until(seconds(30), |it| it.smallest_isr() == 3).is_some());
+}
+
+#[test]
+fn a_disk_is_found_among_brokers_that_are_all_slow_and_often_late() {
+    for pace in [millis(1500), millis(3000)] {
+        let (mut fleet, mut dice) = (Fleet::new(6), Dice::new(Sim::story_seed()));
+        fleet.brokers().into_iter().for_each(|node| fleet.pace_disks(node, Pace::Slow(millis(60))));
+        fleet.crowd(&mut dice, (0.2, 250), seconds(10));
+        let disk = fleet.sim.disk_holding(fleet.partitions[0], A);
+        fleet.sim.drive(disk).pace = Pace::Slow(pace);
+        fleet.crowd(&mut dice, (0.2, 250), seconds(20));
+
+        for _ in 0..10 {
+            // The slowest counts as stalled all the time, and so needs no mark.
+            let named = fleet.named();
+            assert_ne!(fleet.sim.state(fleet.partitions[0], A), Some(InSync), "at {pace:?}");
+            assert!(named.iter().all(|it| it.0 == A), "{named:?} at {pace:?}");
+            fleet.crowd(&mut dice, (0.2, 250), seconds(4));
+        }
+    }
 }
 
 #[test]

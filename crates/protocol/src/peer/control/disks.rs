@@ -54,6 +54,8 @@ pub struct DebtReport {
     /// How long a late write has lately taken to become durable there, and on all the other in-sync replicas.
     pub wait: Duration,
     pub peers_wait: Duration,
+    /// Whether the debt reaches the stall timeout even if waits such as other brokers have too count for less.
+    pub stands_out: bool,
 }
 
 /// A final commit report: the position that a replica knew to be committed when its disk failed.
@@ -78,7 +80,7 @@ hawser_format::schema! {
         0 disk: DiskId, 1 disk_session: Nonce, 2 state: DiskState, 3 position: u64,
         4 total_bytes: u64, 5 free_bytes: u64,
     }
-    struct DebtReport { 0 place: Place, 1 percent: u32, 2 wait: Duration, 3 peers_wait: Duration }
+    struct DebtReport { 0 place: Place, 1 percent: u32, 2 wait: Duration, 3 peers_wait: Duration, 4 stands_out: bool }
     struct FinalCommit {
         0 replica_id: ReplicaId, 1 committed: LogPosition,
         2 bound: Option<LogPosition> [optional],

@@ -1,14 +1,17 @@
 //! Slowness that all share removes nobody, and whatever is slow leaves every ISR large enough.
 
-use hawser_sim::dice::Dice;
-
 use super::*;
 
 const SEEDS: u64 = 6;
 
+/// `HAWSER_CALM_MINUTES` makes the stories of lasting load that long, with one seed each.
+fn long_run() -> Option<Duration> {
+    Some(seconds(60) * std::env::var("HAWSER_CALM_MINUTES").ok()?.parse().unwrap())
+}
+
 /// With three to five brokers.
 fn seeded(mut story: impl FnMut(Fleet, &mut Dice)) {
-    for seed in (0..SEEDS).map(|it| it + SEEDS * Sim::story_seed()) {
+    for seed in (0..long_run().map_or(SEEDS, |_| 1)).map(|it| it + SEEDS * Sim::story_seed()) {
         println!("seed {seed}");
         let mut dice = Dice::new(seed);
         let setup = Setup { brokers: dice.number(3..=5), ..Setup::default() };
@@ -17,7 +20,7 @@ fn seeded(mut story: impl FnMut(Fleet, &mut Dice)) {
 }
 
 impl Fleet {
-    fn brokers(&self) -> Vec<NodeId> {
+    pub(super) fn brokers(&self) -> Vec<NodeId> {
         self.sim.cluster().brokers().map(|it| it.id).collect()
     }
 
@@ -43,7 +46,7 @@ impl Fleet {
 
 #[test]
 fn even_load_removes_nobody() {
-    seeded(|fleet, _| fleet.rides_out(|it| it.write_for(seconds(20))));
+    seeded(|fleet, _| fleet.rides_out(|it| it.write_for(long_run().unwrap_or(seconds(20)))));
 }
 
 #[test]
@@ -52,7 +55,7 @@ fn equally_slow_disks_remove_nobody() {
         let pace = Pace::Slow(millis(dice.size(10..=600)));
         fleet.rides_out(|fleet| {
             fleet.brokers().into_iter().for_each(|node| fleet.pace_disks(node, pace));
-            fleet.write_for(seconds(20));
+            fleet.write_for(long_run().unwrap_or(seconds(20)));
         });
     });
 }
@@ -70,6 +73,36 @@ fn brokers_that_stall_by_turns_excuse_each_other() {
             }
         });
     });
+}
+
+/// As on a machine with three times as many busy threads as cores: every broker is stopped all the time,
+/// mostly for a moment, now and then for half a second, and by chance one much more than another.
+#[test]
+fn brokers_on_a_crowded_machine_remove_nobody() {
+    for stops in [(0.015, 600), (0.2, 300)] {
+        let time = long_run().unwrap_or(seconds(40));
+        seeded(|fleet, dice| fleet.rides_out(|fleet| fleet.crowd(dice, stops, time)));
+    }
+}
+
+impl Fleet {
+    /// Every 50 ms, each broker has this chance of being stopped for up to so many milliseconds.
+    pub(super) fn crowd(&mut self, dice: &mut Dice, (chance, most_ms): (f64, u64), time: Duration) {
+        let (end, mut paused) = (self.sim.now() + time, Vec::new());
+        while self.sim.now() < end || !paused.is_empty() {
+            let now = self.sim.now();
+            for (node, _) in paused.extract_if(.., |it: &mut (NodeId, _)| it.1 <= now) {
+                self.sim.resume(node);
+            }
+            self.write_for(millis(50));
+            for node in self.brokers().into_iter().filter(|_| now < end) {
+                if paused.iter().all(|it| it.0 != node) && dice.chance(chance) {
+                    self.sim.pause(node);
+                    paused.push((node, self.sim.now() + millis(dice.size(20..=most_ms))));
+                }
+            }
+        }
+    }
 }
 
 #[test]
@@ -92,7 +125,7 @@ fn links_that_are_all_too_narrow_for_the_load_remove_nobody() {
         fleet.rides_out(|fleet| {
             fleet.brokers().into_iter().for_each(|node| fleet.pace_links(node, pace));
             fleet.record_bytes = 2000;
-            fleet.write_for(seconds(10));
+            fleet.write_for(long_run().unwrap_or(seconds(10)));
             fleet.record_bytes = 0;
             fleet.write_for(seconds(30));
         });
