@@ -10,6 +10,7 @@
 pub mod folders;
 mod fstab;
 mod mounts;
+pub mod pressure;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -21,7 +22,7 @@ use anyhow::{Result, ensure};
 use hawser_broker::{DiskEvent, DiskSlot, Event, RecoveredDisk, Settings};
 use hawser_model::{DiskId, Nonce, Now};
 use hawser_storage::fs::RetryingFileSystem;
-use hawser_storage::pacer::Device;
+use hawser_storage::pacer::{Cores, Device};
 use hawser_storage::{
     Command, Completion, Disk, OpenError, Options, Owner, WorkQueue, check_owner,
 };
@@ -51,6 +52,7 @@ pub struct Disks {
     metrics: Arc<Metrics>,
     /// By the number of their file system. Disks that are folders of one share its schedule.
     devices: Mutex<BTreeMap<u64, Device>>,
+    pub cores: Cores,
     /// Every disk session so far, indexed by [`DiskSlot`].
     sessions: Mutex<Vec<DiskSession>>,
 }
@@ -117,6 +119,7 @@ impl Disks {
             events,
             metrics,
             devices: Mutex::default(),
+            cores: Cores::default(),
             sessions: Mutex::default(),
         })
     }
@@ -282,8 +285,9 @@ impl Disks {
 
     /// A disk in memory has no path that can be looked up, and is a device by itself.
     fn device_under(&self, path: &Path) -> Device {
-        let shared = |number| self.devices.lock().entry(number).or_default().clone();
-        path.metadata().map(|it| shared(it.dev())).unwrap_or_default()
+        let new = || Device::beside(self.cores.clone());
+        let shared = |number| self.devices.lock().entry(number).or_insert_with(new).clone();
+        path.metadata().map_or_else(|_| new(), |it| shared(it.dev()))
     }
 
     fn start(self: &Arc<Self>, slot: DiskSlot, path: &Path, opened: OpenedDisk) {

@@ -11,7 +11,6 @@ use std::io;
 use std::mem::take;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, MutexGuard};
-use std::time::Duration;
 
 use hawser_model::{DiskId, Instant, Now};
 use parking_lot::{Condvar, Mutex};
@@ -166,20 +165,16 @@ impl Disk {
 
         let fs = &self.files.folder.fs;
         let uncached_bytes = || if queue == WorkQueue::Journal { 0 } else { fs.uncached_bytes() };
-        let processor_wait =
-            || if queue == WorkQueue::Journal { fs.processor_wait() } else { Duration::ZERO };
-        let (read_before, waited_before, began_at) =
-            (uncached_bytes(), processor_wait(), fs.stopwatch());
+        let (read_before, began_at) = (uncached_bytes(), fs.stopwatch());
         let had_space = match job.run(&self.files) {
             Err(error) if is_full(&error) => false,
             result => result.map(|()| true)?,
         };
         let (took, read_bytes) = (fs.stopwatch() - began_at, uncached_bytes() - read_before);
-        let waited = processor_wait().saturating_sub(waited_before);
 
         let mut machine = self.machine(out)?;
         let available_bytes = self.files.folder.reserve.available_bytes();
-        let outcome = Outcome { began: now, took, waited, read_bytes, had_space, available_bytes };
+        let outcome = Outcome { began: now, took, read_bytes, had_space, available_bytes };
         machine.finish(job, outcome, out);
         let roused = machine.roused_by(queue);
         drop(machine);

@@ -67,11 +67,6 @@ pub trait FileSystem: Send + Sync {
         0
     }
 
-    /// How long the calling thread has waited for a processor, in all.
-    fn processor_wait(&self) -> Duration {
-        Duration::ZERO
-    }
-
     /// A whole file.
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.open(name, Access::Buffered)?;

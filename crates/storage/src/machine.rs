@@ -49,8 +49,6 @@ pub enum Job {
 pub struct Outcome {
     pub began: Now,
     pub took: Duration,
-    /// How much of that a group commit has waited for a processor.
-    pub waited: Duration,
     /// What it read from the device, and not from the page cache.
     pub read_bytes: u64,
     /// False if it ran out of free space.
@@ -229,26 +227,26 @@ impl Machine {
     fn next_read(&mut self, now: Instant, out: &mut Vec<Completion>) -> Option<reads::Job> {
         let Self { catalog, reads, pacer, reads_held_until: held_until, .. } = self;
         *held_until = None;
-        let mut may_go = |replica_id, priority| {
-            let turn = pacer.turn_to_read(replica_id, priority, now);
+        let mut may_go = |replica_id, priority: Priority| {
+            let turn = pacer.turn_to_read(replica_id, priority.into(), now);
             if turn > now {
                 *held_until = Some(held_until.map_or(turn, |it| it.min(turn)));
             }
             turn <= now
         };
         let piece_bytes = pacer.piece_bytes(Direction::Out, LEAST_READ_PIECE_BYTES, now);
-        let job = reads.next_job(catalog.filed(), &mut may_go, piece_bytes, out)?;
-        if let Some((replica_id, _)) = job.reader() {
-            pacer.begin_read(replica_id, now);
+        let is_limited = pacer.limits_reads(now);
+        let pace =
+            reads::Pace { piece_bytes, is_limited, lacks_operations: pacer.lacks_operations() };
+        let job = reads.next_job(catalog.filed(), &mut may_go, pace, out)?;
+        if let Some((replica_id, priority)) = job.reader() {
+            pacer.begin_read(replica_id, priority.into(), now);
         }
         Some(job)
     }
 
     pub fn finish(&mut self, job: Job, outcome: Outcome, out: &mut Vec<Completion>) {
-        let Outcome { began, took, waited, read_bytes, had_space, available_bytes } = outcome;
-        if matches!(job, Job::Journal(_)) {
-            self.pacer.note_processor_wait(waited);
-        }
+        let Outcome { began, took, read_bytes, had_space, available_bytes } = outcome;
         self.allocator.note_job(available_bytes, had_space);
         match job {
             Job::Journal(job) if had_space => {
@@ -264,7 +262,8 @@ impl Machine {
             }),
             Job::Read(job) => {
                 if let Some((replica_id, priority)) = job.reader() {
-                    self.pacer.charge_read(replica_id, priority, read_bytes, began.instant);
+                    let (reader, cost) = ((replica_id, priority.into()), job.cost(read_bytes));
+                    self.pacer.charge_read(reader, cost, job.found_bytes(), began.instant);
                 }
                 self.reads.note_cost(&job, read_bytes, self.catalog.filed(), began.instant);
                 self.reads.finish(*job, took, self.catalog.filed(), out);

@@ -3,9 +3,9 @@
 //!
 //! # Invariant
 //!
-//! One job runs at a time, and only these jobs remove files or write segments. The tasks that are
-//! needed take [`Turns`], so none starves another, and stay within what the [`Pacer`] allows, but for a
-//! late checkpoint, small fills, and a disk that is filling with waste. A job that runs out of free space
+//! One job runs at a time, and only these jobs remove files or write segments. The tasks
+//! take [`Turns`], so none starves another, and stay within what the [`Pacer`] allows, but for a
+//! late checkpoint, small fills, and a disk whose writes are being slowed for its waste. A job that runs out of free space
 //! leaves things as they were, and its task rests until the next tick.
 
 mod checkpointer;
@@ -38,7 +38,7 @@ use self::scrub::Scrub;
 pub use self::scrub::{Bookmark, SegmentCheck};
 use self::sorter::Sorter;
 use self::turns::{Pacing, Turns};
-use crate::allocator::Class;
+use crate::allocator;
 use crate::catalog::{Catalog, Survey};
 use crate::checkpoint::CheckpointFiles;
 use crate::command::Completion;
@@ -46,7 +46,7 @@ use crate::commits::{Commits, rewrite};
 use crate::files::Files;
 use crate::folder::Label;
 use crate::fs::Space;
-use crate::pacer::{Cost, Pacer, Urgency};
+use crate::pacer::{Class, Cost, Pacer};
 use crate::reserve::Grant;
 
 /// Writes wait for a survey. So one of more segments and files than this is followed by a rest.
@@ -90,8 +90,7 @@ pub struct Maintenance {
 pub struct Job {
     work: Work,
     grant: Grant,
-    urgency: Urgency,
-    uses_share: bool,
+    class: Class,
     cost: Cost,
 }
 
@@ -177,7 +176,7 @@ impl Maintenance {
         let tick = || {
             let work =
                 Work::Tick { space: Space { total_bytes: 0, free_bytes: 0 }, has_index: false };
-            self.job_for(work, Urgency::Needed, false, cx)
+            self.job_for(work, Class::Upkeep, cx)
         };
         job.or_else(|| is_tick_due.then(tick))
     }
@@ -186,35 +185,35 @@ impl Maintenance {
         self.held_until = None;
         loop {
             self.drop_spares(cx);
-            let need = |task| Some((self.urgency(task, cx)?, self.pacing(task, pacer, cx)));
-            let (task, urgency) = match self.turns.choose(need, pacer, cx.now.instant) {
+            let need = |task| Some((self.class_of(task, cx)?, self.pacing(task, pacer, cx)));
+            let (task, class, pacing) = match self.turns.choose(need, pacer, cx.now.instant) {
                 Ok(chosen) => chosen,
                 Err(held_until) => {
                     self.held_until = held_until;
                     return None;
                 }
             };
-            let uses_share =
-                urgency == Urgency::Needed && self.pacing(task, pacer, cx) == Pacing::Paced;
             self.turns.note_turn(task);
             if let Some(work) = self.plan(task, cx) {
-                pacer.begin(cx.now.instant);
-                return Some(self.job_for(work, urgency, uses_share, cx));
+                if pacing == Pacing::Paced {
+                    pacer.begin(class, cx.now.instant);
+                }
+                return Some(self.job_for(work, class, cx));
             }
         }
     }
 
-    fn job_for(&self, work: Work, urgency: Urgency, uses_share: bool, cx: &Context) -> Job {
-        let class = match &work {
-            Work::Checkpoint(checkpointer::Job::Catalog { .. }) => Class::Freeing,
+    fn job_for(&self, work: Work, class: Class, cx: &Context) -> Job {
+        let space = match &work {
+            Work::Checkpoint(checkpointer::Job::Catalog { .. }) => allocator::Class::Freeing,
             Work::Sort(_) if self.sorter.review.is_wasteful || cx.allocator.is_full() => {
-                Class::Freeing
+                allocator::Class::Freeing
             }
-            Work::Checkpoint(_) => Class::Live,
+            Work::Checkpoint(_) => allocator::Class::Live,
             Work::Compact(job) => job.class(),
-            _ => Class::Background,
+            _ => allocator::Class::Background,
         };
-        Job { work, grant: cx.allocator.grant(class), urgency, uses_share, cost: Cost::default() }
+        Job { work, grant: cx.allocator.grant(space), class, cost: Cost::default() }
     }
 
     fn pacing(&self, task: Task, pacer: &Pacer, cx: &Context) -> Pacing {
@@ -226,20 +225,27 @@ impl Maintenance {
             }
             Task::Fill if self.fills.is_small() && !pacer.lacks_operations() => Pacing::Unpaced,
             // Writes are being slowed to leave bandwidth for freeing space.
-            _ if self.sorter.review.is_pressed => Pacing::Unpaced,
+            _ if cx.commits.brake.is_holding() => Pacing::Unpaced,
             _ => Pacing::Paced,
         }
     }
 
-    /// `None` if the task has no work.
-    fn urgency(&self, task: Task, cx: &Context) -> Option<Urgency> {
+    /// `None` if the task has no work. What frees space rises in class as the waste grows.
+    fn class_of(&self, task: Task, cx: &Context) -> Option<Class> {
+        let frees_space =
+            matches!(task, Task::Checkpoint | Task::Remove | Task::Punch | Task::Sort);
+        let class = self.usual_class_of(task, cx)?;
+        Some(if frees_space && self.sorter.review.is_pressed { Class::Repair } else { class })
+    }
+
+    fn usual_class_of(&self, task: Task, cx: &Context) -> Option<Class> {
         let has_work = match task {
             _ if self.resting.contains(&task) || cx.commits.is_recovering() => false,
             Task::Checkpoint => self.checkpointer.has_work(cx),
             Task::Remove => !cx.catalog.garbage.is_empty(),
-            Task::Punch => return self.checkpointer.holes.urgency(cx),
+            Task::Punch => return self.checkpointer.holes.class(cx),
             Task::Fill => {
-                return self.fills.has_work(cx).then(|| Urgency::Copying(self.fills.priority()));
+                return self.fills.has_work(cx).then(|| self.fills.priority().into());
             }
             Task::Compact => self.compactor.has_work(cx),
             Task::Scrub => self.scrub.has_work(cx.now.instant),
@@ -249,10 +255,10 @@ impl Maintenance {
                 let is_freeing = !cx.catalog.garbage.is_empty()
                     || self.checkpointer.holes.has_work()
                     || !self.sorter.is_in_pass() && self.checkpointer.has_work(cx);
-                return self.sorter.urgency(cx).filter(|_| !cx.allocator.is_full() || !is_freeing);
+                return self.sorter.class(cx).filter(|_| !cx.allocator.is_full() || !is_freeing);
             }
         };
-        has_work.then_some(Urgency::Needed)
+        has_work.then_some(Class::Upkeep)
     }
 
     /// `None` if the task has made progress without I/O, so that there is no job to run.
@@ -293,10 +299,7 @@ impl Maintenance {
         cx: &mut Context,
     ) {
         let cost = Cost { read_bytes, ..job.cost };
-        pacer.charge(job.urgency.class(), cost, cx.now.instant);
-        if job.uses_share {
-            self.turns.last_share().charge(cost, cx.now.instant);
-        }
+        pacer.charge(job.class, cost, cx.now.instant);
         let mut rest = |task| self.resting.extend((!had_space).then_some(task));
         match job.work {
             Work::Tick { space, has_index, .. } => return self.tick(space, has_index, pacer, cx),

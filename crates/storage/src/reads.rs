@@ -32,6 +32,7 @@ use self::search::{Piece, Searches};
 use crate::catalog::Catalog;
 use crate::command::{Completion, FetchPart, Priority};
 use crate::files::Files;
+use crate::pacer::Cost;
 
 pub use self::read::with_corrupt_headers;
 
@@ -55,6 +56,16 @@ pub struct Reads {
     cursors: Cursors,
     read_ahead: ReadAhead,
     demand: Demand,
+}
+
+/// What the device allows one job.
+#[derive(Clone, Copy, Default)]
+pub struct Pace {
+    /// It finds about this much at most.
+    pub piece_bytes: u64,
+    /// Whether the device has met a limit, so that a job may ask no more of it than that either.
+    pub is_limited: bool,
+    pub lacks_operations: bool,
 }
 
 pub enum Job {
@@ -81,13 +92,12 @@ impl Reads {
     }
 
     /// If the next read needs no I/O, as when it is of a gap, this answers it and returns `None`.
-    /// A read waits unless it `may_go`, or lies on the way of one that may. A job reads about
-    /// `piece_bytes` at most.
+    /// A read waits unless it `may_go`, or lies on the way of one that may.
     pub fn next_job(
         &mut self,
         catalog: &Catalog,
         may_go: &mut impl FnMut(ReplicaId, Priority) -> bool,
-        piece_bytes: u64,
+        pace: Pace,
         out: &mut Vec<Completion>,
     ) -> Option<Job> {
         if let Some(read) = self.pages.pop_front() {
@@ -106,10 +116,12 @@ impl Reads {
             return self.searches.next_piece(catalog, out).map(|it| Job::Search(it.into()));
         }
         let group = client.as_mut().unwrap_or(&mut self.bulk);
-        let Some(round) = group.next_round(catalog, &mut self.cursors, piece_bytes, out) else {
+        let Some(round) = group.next_round(catalog, &mut self.cursors, pace.piece_bytes, out)
+        else {
             self.clients.extend(client.filter(|it| it.len() > 0));
             return None;
         };
+        self.read_ahead.begin_job(pace);
         Some(Job::Read { round, client, read_ahead: take(&mut self.read_ahead) })
     }
 
@@ -162,6 +174,17 @@ impl Job {
             Self::Read { round, .. } => Some(round.reader()),
             Self::Search(_) | Self::Page(_) => None,
         }
+    }
+
+    /// What it has asked of the device, which has given it `read_bytes`.
+    pub fn cost(&self, read_bytes: u64) -> Cost {
+        let Self::Read { read_ahead, .. } = self else { return Cost::of_read(read_bytes) };
+        read_ahead.cost(read_bytes)
+    }
+
+    pub fn found_bytes(&self) -> u64 {
+        let Self::Read { round, .. } = self else { return 0 };
+        round.found().map(|it| it.1).sum()
     }
 
     pub fn run(&mut self, files: &Files) -> io::Result<()> {

@@ -128,6 +128,10 @@ impl Outbox {
         self.clients.gate.note_round_trip(time);
     }
 
+    pub fn writes_wait(&self) -> bool {
+        self.clients.gate.writes_wait()
+    }
+
     /// Returns the time by which the admission queue needs another step, if it does.
     pub fn end_step(&mut self, took: Duration) -> Option<Instant> {
         let due = self.clients.gate.end_step(took);

@@ -19,6 +19,8 @@ pub struct Brake {
     /// What is free beyond the reserve. `None` unless sorting has much waste to free.
     pub remaining_bytes: Option<u64>,
     pub until: Instant,
+    last_began_at: Instant,
+    is_near: bool,
 }
 
 impl Brake {
@@ -26,5 +28,13 @@ impl Brake {
         let Some(remaining_bytes) = self.remaining_bytes else { return };
         let ticks = TICKS_TO_FULL * bytes as f64 / remaining_bytes.max(1) as f64;
         self.until = began_at + options.tick.mul_f64(ticks.min(LONGEST_WAIT_TICKS));
+        let since_last = began_at - std::mem::replace(&mut self.last_began_at, began_at);
+        self.is_near = 2 * (self.until - began_at) >= since_last;
+    }
+
+    /// Whether writes come at half of the permitted rate or more. A large disk can have much waste, and yet
+    /// space for hours.
+    pub fn is_holding(&self) -> bool {
+        self.remaining_bytes.is_some() && self.is_near
     }
 }

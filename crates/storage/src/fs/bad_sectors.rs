@@ -88,10 +88,6 @@ impl FileSystem for BadSectorFileSystem {
     fn uncached_bytes(&self) -> u64 {
         self.inner.uncached_bytes()
     }
-
-    fn processor_wait(&self) -> Duration {
-        self.inner.processor_wait()
-    }
 }
 
 impl BadSectorFile {

@@ -216,10 +216,6 @@ impl FileSystem for FaultyFileSystem {
         self.0.inner.uncached_bytes()
     }
 
-    fn processor_wait(&self) -> Duration {
-        self.0.inner.processor_wait()
-    }
-
     fn space(&self) -> io::Result<Space> {
         let full = self.admit_opening()? == Fault::Full;
         let space = self.0.inner.space()?;

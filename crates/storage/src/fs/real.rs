@@ -209,18 +209,6 @@ impl FileSystem for RealFileSystem {
         getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.block_reads() as u64 * 512)
     }
 
-    fn processor_wait(&self) -> Duration {
-        thread_local! {
-            static STATISTICS: Option<fs::File> = fs::File::open("/proc/thread-self/schedstat").ok();
-        }
-        let nanoseconds = STATISTICS.with(|file| {
-            let mut line = [0; 80];
-            let size = file.as_ref()?.read_at(&mut line, 0).ok()?;
-            str::from_utf8(&line[..size]).ok()?.split(' ').nth(1)?.parse().ok()
-        });
-        Duration::from_nanos(nanoseconds.unwrap_or(0))
-    }
-
     fn space(&self) -> io::Result<Space> {
         let directory = self.directory()?;
         // The superuser could write regardless, but whoever took the permission away meant it.

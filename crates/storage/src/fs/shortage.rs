@@ -125,10 +125,6 @@ impl FileSystem for RetryingFileSystem {
     fn uncached_bytes(&self) -> u64 {
         self.inner.uncached_bytes()
     }
-
-    fn processor_wait(&self) -> Duration {
-        self.inner.processor_wait()
-    }
 }
 
 impl File for RetryingFile {

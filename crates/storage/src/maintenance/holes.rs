@@ -23,7 +23,7 @@ use crate::frame::Stretch;
 use crate::fs::{Access, BLOCK, BLOCK_BYTES, File, is_full};
 use crate::journal::Index;
 use crate::name::{JournalId, Name};
-use crate::pacer::{Cost, Urgency};
+use crate::pacer::{Class, Cost};
 use crate::segment::Unsorted;
 
 /// No survey finds so many, so the file is still due for an ordinary round.
@@ -156,13 +156,13 @@ impl Holes {
     }
 
     /// `None` if no round is under way.
-    pub fn urgency(&self, cx: &Context) -> Option<Urgency> {
+    pub fn class(&self, cx: &Context) -> Option<Class> {
         let round = self.round.as_ref()?;
         let only_erases =
             round.files.len() + usize::from(self.begun.is_some()) <= round.scattered_files;
         Some(match only_erases && !self.is_urgent && !cx.allocator.is_full() {
-            true => Urgency::Optional { is_behind: true },
-            false => Urgency::Needed,
+            true => Class::Optional,
+            false => Class::Upkeep,
         })
     }
 

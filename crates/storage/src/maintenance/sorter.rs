@@ -27,7 +27,7 @@ use super::context::Context;
 use crate::catalog::{Catalog, Survey};
 use crate::command::Completion;
 use crate::name::JournalId;
-use crate::pacer::Urgency;
+use crate::pacer::Class;
 
 #[derive(Default)]
 pub struct Sorter {
@@ -94,15 +94,10 @@ impl Sorter {
     }
 
     /// `None` if there is nothing to sort.
-    pub fn urgency(&self, cx: &Context) -> Option<Urgency> {
-        let oldest = self.pass.as_ref().map(|it| it.from).or_else(|| Some(self.due(cx)?.from))?;
-        let age = 2 * cx.catalog.options.least_sort_delay();
-        Some(match self.review.is_wasteful || cx.allocator.is_full() {
-            true => Urgency::Needed,
-            false => Urgency::Optional {
-                is_behind: oldest < self.first_younger_than(age, cx.now.instant),
-            },
-        })
+    pub fn class(&self, cx: &Context) -> Option<Class> {
+        let is_needed = self.review.is_wasteful || cx.allocator.is_full();
+        let class = if is_needed { Class::Upkeep } else { Class::Optional };
+        (self.pass.is_some() || self.due(cx).is_some()).then_some(class)
     }
 
     pub fn is_in_pass(&self) -> bool {

@@ -2,13 +2,12 @@
 //!
 //! # Invariant
 //!
-//! Each task that is needed has a [`Share`] of the device, to which only its own jobs are charged.
-//! The tasks that may go take turns, so none starves another, however much work it has. The one
+//! The tasks whose class may go take turns, so none starves another, however much work it has. The one
 //! exception is a task for which writes have stopped, which therefore gets no new work.
 
 use hawser_model::Instant;
 
-use crate::pacer::{Class, Pacer, Share, Urgency};
+use crate::pacer::{Class, Pacer};
 
 /// Which tasks the pacer does not hold back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,45 +20,38 @@ pub enum Pacing {
 
 pub struct Turns<Task> {
     /// The task that has waited longest comes first.
-    queue: Vec<(Task, Share)>,
+    queue: Vec<Task>,
 }
 
 impl<Task: Copy + PartialEq> Turns<Task> {
     pub fn new(tasks: impl IntoIterator<Item = Task>) -> Self {
-        Self { queue: tasks.into_iter().map(|task| (task, Share::default())).collect() }
+        Self { queue: Vec::from_iter(tasks) }
     }
 
     /// `need` gives `None` for a task that has no work. The error says when one that has may go.
     pub fn choose(
         &self,
-        need: impl Fn(Task) -> Option<(Urgency, Pacing)>,
+        need: impl Fn(Task) -> Option<(Class, Pacing)>,
         pacer: &Pacer,
         now: Instant,
-    ) -> Result<(Task, Urgency), Option<Instant>> {
-        let ready = self.queue.iter().filter_map(|(task, share)| {
-            let (urgency, pacing) = need(*task)?;
-            let turn = pacer.turn_of(urgency, share, now).max(now);
-            let turn = if pacing == Pacing::Paced { turn } else { now };
+    ) -> Result<(Task, Class, Pacing), Option<Instant>> {
+        let ready = self.queue.iter().filter_map(|&task| {
+            let (class, pacing) = need(task)?;
+            let turn = if pacing == Pacing::Paced { pacer.turn_of(class, now) } else { now };
             Some((
-                (turn, pacing != Pacing::Urgent, urgency.class() == Class::Optional),
-                *task,
-                urgency,
+                (turn, pacing != Pacing::Urgent, class == Class::Optional),
+                (task, class, pacing),
             ))
         });
         match ready.min_by_key(|it| it.0) {
-            Some(((turn, ..), task, urgency)) if turn <= now => Ok((task, urgency)),
-            held => Err(held.map(|((turn, ..), ..)| turn)),
+            Some(((turn, ..), chosen)) if turn <= now => Ok(chosen),
+            held => Err(held.map(|((turn, ..), _)| turn)),
         }
     }
 
     /// Sends the task to the back of the queue.
     pub fn note_turn(&mut self, task: Task) {
-        self.queue.sort_by_key(|(other, _)| *other == task);
-    }
-
-    /// The share of the task that had the last turn.
-    pub fn last_share(&mut self) -> &mut Share {
-        &mut self.queue.last_mut().expect("there are tasks").1
+        self.queue.sort_by_key(|&other| other == task);
     }
 }
 
@@ -69,56 +61,48 @@ mod tests {
 
     use super::*;
     use crate::Options;
-    use crate::pacer::{Cost, Direction};
+    use crate::pacer::{Cost, Device, Direction};
 
-    /// The bytes that a lone task writes in a second, on a disk that seems to have nothing to spare.
-    fn least_rate_with(options: &Options) -> u64 {
-        let mut now = Instant::default();
-        let (pacer, mut turns) = (Pacer::saturated(now), Turns::new([()]));
-        let (end, mut written) = (now + Duration::from_secs(10), 0);
-        while now < end {
-            if let Err(turn) =
-                turns.choose(|()| Some((Urgency::Needed, Pacing::Paced)), &pacer, now)
-            {
-                now = turn.unwrap();
-                continue;
+    /// The bytes that each task gets in a second, while live writes want all of the device.
+    fn least_rates<const N: usize>(needs: [(Class, Pacing); N], options: &Options) -> [u64; N] {
+        const COMMIT: Duration = Duration::from_millis(10);
+        let (mut pacer, mut turns) = (Pacer::on(Device::default()), Turns::new(0..N));
+        let mut written = [0; N];
+        for step in 0..11_000 {
+            let now = Instant::default() + COMMIT / 10 * step;
+            if step % 10 == 0 {
+                pacer.note_commit(now, COMMIT, 4 << 20, 100);
             }
-            let cost = Cost::of_write(options.fill_piece_bytes(pacer.piece_bytes(
-                Direction::In,
-                options.piece_bytes(),
-                now,
-            )));
-            pacer.charge(Class::Bulk, cost, now);
-            turns.last_share().charge(cost, now);
-            written += cost.written_bytes;
+            let chosen = turns.choose(|task| Some(needs[task]), &pacer, now);
+            let Some((task, class, pacing)) = chosen.ok().filter(|_| step >= 1000) else {
+                continue;
+            };
+            let piece_bytes = pacer.piece_bytes(Direction::In, options.piece_bytes(), now);
+            let cost = Cost::of_write(options.fill_piece_bytes(piece_bytes));
+            turns.note_turn(task);
+            if pacing == Pacing::Paced {
+                pacer.begin(class, now);
+            }
+            pacer.charge(class, cost, now);
+            written[task] += cost.written_bytes;
         }
-        written / 10
+        written.map(|it| it / 10)
     }
 
     #[test]
     fn the_least_rate_of_a_repair_does_not_depend_on_the_size_of_journal_files() {
-        let usual = least_rate_with(&Options::default());
-        assert!(usual > 13_000_000, "{usual}");
-        let rate = least_rate_with(&Options { journal_file_bytes: 2 << 20, ..Options::default() });
-        assert!(rate > usual / 2, "with small journal files a repair crawls: {rate} bytes/s");
+        for journal_file_bytes in [2 << 20, 64 << 20] {
+            let options = Options { journal_file_bytes, ..Options::default() };
+            let [rate] = least_rates([(Class::Repair, Pacing::Paced)], &options);
+            assert!((13_000_000..17_000_000).contains(&rate), "{rate} bytes/s");
+        }
     }
 
     #[test]
     fn late_checkpoints_without_end_leave_every_other_needed_task_its_share() {
-        let mut now = Instant::default();
-        let (pacer, mut turns) = (Pacer::saturated(now), Turns::new([0, 1, 2]));
-        let need =
-            |task: usize| Some((Urgency::Needed, [Pacing::Unpaced, Pacing::Paced][task.min(1)]));
-        let mut megabytes = [0; 3];
-        for _ in 0..1000 {
-            let (task, _) = turns.choose(need, &pacer, now).unwrap();
-            let cost = Cost::of_read(1_000_000);
-            turns.note_turn(task);
-            pacer.charge(Class::Bulk, cost, now);
-            turns.last_share().charge(cost, now);
-            megabytes[task] += 1;
-            now = now + Duration::from_millis(10);
-        }
-        assert!(megabytes.iter().all(|&in_ten_seconds| in_ten_seconds >= 120), "{megabytes:?}");
+        let [late, upkeep] = [Pacing::Unpaced, Pacing::Paced].map(|it| (Class::Upkeep, it));
+        let needs = [late, upkeep, upkeep, (Class::Repair, Pacing::Paced)];
+        let [_, first, second, repair] = least_rates(needs, &Options::default());
+        assert!(first.min(second) > 7_000_000 && repair > 13_000_000, "{first} {second} {repair}");
     }
 }

@@ -1,156 +1,152 @@
-//! A rate that several classes of background work share, in strict order.
+//! What background work may take of one resource: a device, or the cores. Ten times a second the
+//! [`BackOff`] judges the live writes' delay, each lane's [`Rate`] follows that, and is shared out anew.
 //!
 //! # Invariant
 //!
-//! A class waits for what it and the classes before it have used, and never for those after it.
-//! Whatever the rate, each class gets its [least](Class::least_bytes_per_s).
+//! Nothing is held back, and no debt is left, a second after the last live write.
 
 use std::time::Duration;
 
 use hawser_model::Instant;
 
-use crate::command::Priority;
+use super::Class;
+use super::back_off::{BackOff, Verdict};
+use super::lane::Lane;
+use super::rate::Rate;
 
-/// The longest that one job holds up the next.
-const MOST_DEBT: Duration = Duration::from_secs(2);
-const LONGEST_DRAIN: Duration = Duration::from_millis(200);
-/// The rate at which a budget has nothing to spare, and its classes live on their least rates.
-const NOTHING_BYTES_PER_S: f64 = 1e6;
-/// What a job is taken to cost until it has ended. That is more than most do, so that the disks of a
-/// stalled device do not all begin one.
-const USUAL_JOB_BYTES: f64 = 4e6;
+pub const INTERVAL: Duration = Duration::from_millis(100);
+/// How long after a live write another is expected.
+const LIVE_FOR: Duration = Duration::from_secs(1);
 
-/// Who gets what live writes leave, the first before the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Class {
-    Repair,
-    Client,
-    Bulk,
-    /// Nothing waits for it.
-    Optional,
+/// A rate grows only while this share of it is used.
+const USED_UP: f64 = 0.7;
+/// One stalled interval lowers the estimate of what a lane has carried to no less than this share.
+const LEAST_CARRIED: f64 = 0.8;
+
+/// A class's least and most rate, given that of the live writes.
+pub type Bounds = fn(Class, f64) -> (f64, f64);
+
+/// Each of its lanes has a rate of its own, since many devices limit reads and writes apart.
+pub struct Budget<const LANES: usize> {
+    lanes: [Lane; LANES],
+    back_off: BackOff,
+    pub bounds: Bounds,
+    live_until: Instant,
+    live_bytes_per_s: f64,
+    strained_until: Instant,
+    is_contended: bool,
+    /// The rest is of the current interval.
+    began_at: Instant,
+    live_bytes: u64,
+    pub delay: Option<Duration>,
+    /// Whether live writes want all there is. Their delay then says nothing, since they wait elsewhere.
+    pub is_saturated: bool,
 }
 
-/// The time by which a rate allows the work so far.
-#[derive(Clone, Copy, Default)]
-pub struct Meter {
-    pub paid_until: Instant,
-}
-
-#[derive(Default)]
-pub struct Budget {
-    /// What it may use together with the live writes, so that it yields at once when they grow.
-    total_bytes_per_s: f64,
-    /// What that leaves just now.
-    spare_bytes_per_s: f64,
-    meters: [Meter; 4],
-    least_meters: [Meter; 4],
-    /// Keeps threads that wait for the same turn from all taking it.
-    taken_until: Instant,
-    usage: Usage,
-}
-
-/// What a budget has seen in one interval.
-#[derive(Clone, Copy, Default)]
-pub struct Usage {
-    pub bytes: u64,
-    /// The first class that has used it.
-    pub class: Option<Class>,
-    /// Whether work that is worth a search for more bandwidth has had to wait.
-    pub is_hungry: bool,
-}
-
-impl Class {
-    const ALL: [Self; 4] = [Self::Repair, Self::Client, Self::Bulk, Self::Optional];
-
-    pub const fn least_bytes_per_s(self) -> f64 {
-        match self {
-            Self::Repair | Self::Client => 16e6,
-            Self::Bulk | Self::Optional => 2e6,
+impl<const LANES: usize> Budget<LANES> {
+    pub fn new(rates: [Rate; LANES], bounds: Bounds) -> Self {
+        let (back_off, live_until, live_bytes_per_s, strained_until) = Default::default();
+        let (began_at, live_bytes, delay, is_saturated) = Default::default();
+        let mut lanes = rates.map(Lane::new);
+        for lane in &mut lanes {
+            let usage = lane.end_interval(INTERVAL, began_at);
+            lane.share(lane.rate.bytes_per_s(0.0), usage, |class| bounds(class, 0.0));
         }
-    }
-}
-
-impl From<Priority> for Class {
-    fn from(priority: Priority) -> Self {
-        match priority {
-            Priority::Repair => Self::Repair,
-            Priority::Client => Self::Client,
-            Priority::Bulk => Self::Bulk,
-        }
-    }
-}
-
-impl Meter {
-    pub fn charge(&mut self, bytes: u64, bytes_per_s: f64, began_at: Instant) {
-        let time = Duration::from_secs_f64(bytes as f64 / bytes_per_s);
-        self.paid_until = (self.paid_until.max(began_at) + time).min(began_at + MOST_DEBT);
-    }
-}
-
-impl Budget {
-    pub fn new(bytes_per_s: f64) -> Self {
-        Self { total_bytes_per_s: bytes_per_s, spare_bytes_per_s: bytes_per_s, ..Self::default() }
-    }
-
-    pub fn total_bytes_per_s(&self) -> f64 {
-        self.total_bytes_per_s
-    }
-
-    pub fn spare_bytes_per_s(&self) -> f64 {
-        self.spare_bytes_per_s
-    }
-
-    /// What is still owed for earlier jobs is paid at the new rate.
-    pub fn set(&mut self, total_bytes_per_s: f64, live_bytes_per_s: f64, now: Instant) {
-        let spare = (total_bytes_per_s - live_bytes_per_s).max(NOTHING_BYTES_PER_S);
-        let earlier = std::mem::replace(&mut self.spare_bytes_per_s, spare);
-        self.total_bytes_per_s = total_bytes_per_s;
-        let change = if earlier.is_finite() { earlier / spare } else { 0.0 };
-        for meter in self.meters.iter_mut().filter(|it| it.paid_until > now) {
-            meter.paid_until = now + (meter.paid_until - now).mul_f64(change).min(MOST_DEBT);
+        Self {
+            lanes,
+            back_off,
+            bounds,
+            live_until,
+            live_bytes_per_s,
+            strained_until,
+            is_contended: false,
+            began_at,
+            live_bytes,
+            delay,
+            is_saturated,
         }
     }
 
-    /// Holds all work back until the device can have worked off a queue of this length.
-    pub fn drain(&mut self, queue: Duration, now: Instant) {
-        let bytes = self.total_bytes_per_s * queue.min(LONGEST_DRAIN).as_secs_f64();
-        let until =
-            now + Duration::from_secs_f64(bytes / self.spare_bytes_per_s).min(LONGEST_DRAIN);
-        self.meters.iter_mut().for_each(|it| it.paid_until = it.paid_until.max(until));
+    pub fn note_live_write(&mut self, bytes: u64, now: Instant) {
+        self.live_bytes += bytes;
+        self.live_until = now + LIVE_FOR;
     }
 
-    pub fn turn_of(&mut self, class: Class, may_probe: bool, now: Instant) -> Instant {
-        let turn = self.meters[class as usize].paid_until.max(self.taken_until);
-        self.usage.is_hungry |= may_probe && turn > now;
-        turn.min(self.least_turn_of(class))
+    /// Whether a limit has been met lately.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        now < self.strained_until
     }
 
-    pub fn least_turn_of(&self, class: Class) -> Instant {
-        self.least_meters[class as usize].paid_until.max(self.taken_until)
+    /// Whether work has had to wait in the last interval.
+    pub fn is_contended(&self) -> bool {
+        self.is_contended
     }
 
-    pub fn begin(&mut self, now: Instant) {
-        let bytes_per_s = self.spare_bytes_per_s.max(Class::Repair.least_bytes_per_s());
-        self.taken_until = now + Duration::from_secs_f64(USUAL_JOB_BYTES / bytes_per_s);
+    pub fn bytes_per_s(&self, lane: usize, now: Instant) -> f64 {
+        let allowed = self.lanes[lane].rate.bytes_per_s(self.live_bytes_per_s);
+        if now < self.live_until { allowed } else { f64::INFINITY }
     }
 
-    /// Work that was not `is_paced` is counted, but leaves no debt.
-    pub fn charge(&mut self, class: Class, bytes: u64, is_paced: bool, began_at: Instant) {
-        self.taken_until = began_at;
-        if bytes == 0 {
+    /// When a job of this class may begin, or should ask again.
+    pub fn turn_of(&mut self, lane: usize, class: Class, now: Instant) -> Instant {
+        match now < self.live_until {
+            true => now + self.lanes[lane].wait_of(class, now).min(INTERVAL),
+            false => now,
+        }
+    }
+
+    /// See [`Lane::charge`].
+    pub fn charge(&mut self, lane: usize, class: Class, bytes: f64, now: Instant) {
+        let bytes = if now < self.live_until { bytes } else { f64::NEG_INFINITY };
+        self.lanes[lane].charge(class, bytes, now);
+    }
+
+    pub fn note_used(&mut self, lane: usize, class: Class, bytes: f64) {
+        self.lanes[lane].note_used(class, bytes);
+    }
+
+    /// Adjusts the rates if an interval has ended.
+    pub fn tick(&mut self, now: Instant) {
+        let length = now - self.began_at;
+        if length < INTERVAL {
             return;
         }
-        self.usage.bytes += bytes;
-        self.usage.class = Some(self.usage.class.map_or(class, |it| it.min(class)));
-        if is_paced {
-            for later in Class::ALL.into_iter().filter(|&it| it >= class) {
-                self.meters[later as usize].charge(bytes, self.spare_bytes_per_s, began_at);
-            }
-            self.least_meters[class as usize].charge(bytes, class.least_bytes_per_s(), began_at);
+        self.began_at = now;
+        let live = std::mem::take(&mut self.live_bytes) as f64 / length.as_secs_f64();
+        self.live_bytes_per_s = self.live_bytes_per_s.midpoint(live);
+        let live = self.live_bytes_per_s;
+        let bounds = |class| (self.bounds)(class, live);
+        let usages = self.lanes.each_mut().map(|lane| lane.end_interval(length, now));
+        let are_busy = usages.map(|usage| usage.exceeds(|class| bounds(class).0));
+        let (delay, is_saturated) = (self.delay.take(), std::mem::take(&mut self.is_saturated));
+        let was_paused = self.back_off.is_paused();
+        let verdict = match is_saturated {
+            true => self.back_off.make_way(),
+            false => self.back_off.judge(delay, are_busy.contains(&true)),
+        };
+        if verdict == Verdict::Limit {
+            self.strained_until = now + LIVE_FOR;
         }
-    }
-
-    pub fn end_interval(&mut self) -> Usage {
-        std::mem::take(&mut self.usage)
+        let most_urgent = usages.iter().filter_map(|it| it.most_urgent()).min();
+        self.is_contended = most_urgent.is_some();
+        for ((lane, usage), is_busy) in self.lanes.iter_mut().zip(usages).zip(are_busy) {
+            let (allowed, used) = (lane.rate.bytes_per_s(live), lane.used_bytes_per_s());
+            if !was_paused {
+                lane.uncut = lane.rate;
+            }
+            let is_used_up = used.max(usage.bytes_per_s()) > USED_UP * allowed;
+            match verdict {
+                Verdict::Clear if usage.most_urgent().is_some() && is_used_up => lane.rate.grow(),
+                Verdict::Limit if is_busy => {
+                    // The earlier intervals may have drawn on what the device had saved up.
+                    let carried = usage.bytes_per_s().clamp(LEAST_CARRIED * used, used);
+                    lane.rate.cut(carried.min(allowed), live, usage.most_urgent() > most_urgent)
+                }
+                Verdict::Acquitted => lane.rate = lane.uncut,
+                _ => {}
+            }
+            let allowed = if self.back_off.is_paused() { 0.0 } else { lane.rate.bytes_per_s(live) };
+            lane.share(allowed, usage, bounds);
+        }
     }
 }

@@ -17,10 +17,12 @@ use std::time::Duration;
 
 use hawser_model::{Map, ReplicaId};
 
+use super::Pace;
 use crate::files::Files;
-use crate::fs::{Access, File};
+use crate::fs::{Access, BLOCK, File};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::options::Options;
+use crate::pacer::Cost;
 
 /// Readers that are within this many journal files of each other are kept together: usually 1 GiB.
 pub const NEAR_FILES: u64 = 16;
@@ -31,6 +33,8 @@ const STRAGGLERS_PAUSE: Duration = Duration::from_secs(1);
 /// Runs are read together with what lies between them if that is less. A rented volume takes as long
 /// for one more operation as for about 40 KiB.
 const LARGEST_GAP_BYTES: u64 = 32 << 10;
+/// The same for a device that lacks operations, such as a hard disk.
+const LARGEST_SLOW_GAP_BYTES: u64 = 320 << 10;
 const MOST_STEPS_AHEAD: usize = 4;
 /// No further step is asked for once this many reads are ahead, since writes may queue behind them.
 const ENOUGH_READS_AHEAD: usize = 64;
@@ -45,6 +49,9 @@ pub struct ReadAhead {
     trails: Map<ReplicaId, Trail>,
     /// How many reads the last step took that was asked for.
     reads_per_step: usize,
+    /// How many reads it has asked for in this job.
+    hints: u64,
+    pace: Pace,
     /// How long the last read of a sweep took.
     pub last_read: Duration,
 }
@@ -101,6 +108,20 @@ impl Trail {
 }
 
 impl ReadAhead {
+    pub fn begin_job(&mut self, pace: Pace) {
+        (self.hints, self.pace) = (0, pace);
+    }
+
+    /// What this job has asked of the device, which has given it `read_bytes`.
+    pub fn cost(&self, read_bytes: u64) -> Cost {
+        Cost { operations: self.hints.min(read_bytes / BLOCK), ..Cost::of_read(read_bytes) }
+    }
+
+    /// A quiet replica's reader finds little, however much the device reads for it.
+    pub fn has_had_its_piece(&self, read_bytes: u64) -> bool {
+        self.pace.is_limited && self.cost(read_bytes).bytes() >= self.pace.piece_bytes
+    }
+
     /// Sees to it that the step has been asked for, and the next ones if the replicas may be read further.
     pub fn come_to(&mut self, files: &Files, visit: Visit) -> io::Result<()> {
         let (Visit { mut step, replicas, last, .. }, mut file) = (visit, Arc::clone(visit.file));
@@ -123,6 +144,7 @@ impl ReadAhead {
                 self.trails.retain(|_, trail| now.saturating_sub(trail.seen_at) < LONGEST_PAUSE);
                 let extents = self.extents(files, step)?;
                 self.reads_per_step = extents.len();
+                self.hints += extents.len() as u64;
                 extents.into_iter().for_each(|extent| file.prefetch(extent));
                 if step.start == 0 && last > Some(step.file) {
                     files.indexes.prefetch(&files.folder, step.file.next())?;
@@ -188,8 +210,10 @@ impl ReadAhead {
             wanted.extend(runs.take_while(|it| it.start < step.end));
         }
         wanted.sort_unstable_by_key(|it| it.start);
+        let gap_bytes =
+            if self.pace.lacks_operations { LARGEST_SLOW_GAP_BYTES } else { LARGEST_GAP_BYTES };
         wanted.dedup_by(|next, extent| {
-            let is_near = next.start <= extent.end + LARGEST_GAP_BYTES;
+            let is_near = next.start <= extent.end + gap_bytes;
             extent.end = if is_near { next.end } else { extent.end };
             is_near
         });

@@ -140,7 +140,8 @@ pub fn run(
         if routes.iter().any(|(_, route)| route.is_full) {
             first_full.get_or_insert(step);
         }
-        if steps_left == 0 || turn.is_over() {
+        let read_bytes = files.folder.fs.uncached_bytes() - uncached_bytes;
+        if steps_left == 0 || turn.is_over() || read_ahead.has_had_its_piece(read_bytes) {
             break;
         }
     }

@@ -33,7 +33,6 @@ pub const FILES_PER_PASS: usize = 4;
 const MOST_SEGMENTS_PER_JOB: usize = 32;
 
 pub struct Pass {
-    pub from: JournalId,
     /// It sorts the files before this one.
     before: JournalId,
     /// The bytes of each file that have yet to be read into the page cache.
@@ -85,7 +84,7 @@ impl Pass {
             to_copy.extend(due.map(|segment| (replica_id, segment.id)));
         }
         to_read.retain(|(_, bytes)| !goal.is_sparse && !bytes.is_empty());
-        Self { from: goal.from, before, to_read, to_copy, copied_bytes: 0 }
+        Self { before, to_read, to_copy, copied_bytes: 0 }
     }
 
     /// `None` once it has ended.
