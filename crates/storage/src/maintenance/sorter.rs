@@ -108,6 +108,9 @@ impl Sorter {
     pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
         if self.pass.is_none() {
             let goal = self.due(cx)?;
+            if !goal.is_selective() {
+                self.calm.being_sorted = Some(goal.last);
+            }
             let bytes = if cx.allocator.is_full() { 0 } else { self.review.affordable_bytes };
             (self.pass, self.was_selective) =
                 (Some(Pass::begin(goal, bytes, cx.catalog)), goal.is_selective());

@@ -25,11 +25,12 @@ pub struct Calm {
     /// By each generation's last file.
     watches: BTreeMap<JournalId, Watch>,
     observed_at: Instant,
+    /// The last file of the generation that loses its segments to sorting, which is no reason to wait again.
+    pub being_sorted: Option<JournalId>,
 }
 
 #[derive(Clone, Copy)]
 struct Watch {
-    first: JournalId,
     segments: u64,
     calm_at: Instant,
 }
@@ -37,14 +38,12 @@ struct Watch {
 impl Calm {
     pub fn observe(&mut self, survey: &Survey, options: &Options, now: Instant) {
         let watch = |generation: &Generation| {
-            let Generation { first, last, segments, stagger, .. } = *generation;
+            let Generation { last, segments, stagger, .. } = *generation;
             let earlier = self.watches.get(&last).copied();
-            // Sorting takes the oldest files first, and is no reason to wait again.
-            let holds =
-                |it: &Watch| it.segments == segments || it.calm_at <= now && it.first < first;
+            let holds = |it: &Watch| it.segments == segments || self.being_sorted == Some(last);
             let patience = (2 * stagger.min(LONGEST_PATIENCE / 2)).max(options.least_sort_delay());
             let calm_at = earlier.filter(holds).map_or(now + patience, |it| it.calm_at);
-            (last, Watch { first, segments, calm_at })
+            (last, Watch { segments, calm_at })
         };
         (self.watches, self.observed_at) = (survey.generations.iter().map(watch).collect(), now);
     }
@@ -56,5 +55,27 @@ impl Calm {
     /// When the next generation becomes calm.
     pub fn next_at(&self) -> Option<Instant> {
         self.watches.values().map(|it| it.calm_at).filter(|&it| it > self.observed_at).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_generation_that_loses_a_segment_must_calm_down_again_unless_it_is_being_sorted() {
+        const STAGGER: Duration = Duration::from_secs(60);
+        let last = JournalId(7);
+        for being_sorted in [None, Some(last)] {
+            let mut calm = Calm { being_sorted, ..Calm::default() };
+            let calm_with = [(0, 9), (1, 9), (2, 9), (3, 8), (5, 8)].map(|(time, segments)| {
+                let generation =
+                    Generation { last, segments, stagger: STAGGER, ..Default::default() };
+                let survey = Survey { generations: vec![generation], ..Survey::default() };
+                calm.observe(&survey, &Options::default(), Instant::default() + STAGGER * time);
+                calm.holds(&generation)
+            });
+            assert_eq!(calm_with, [false, false, true, being_sorted.is_some(), true]);
+        }
     }
 }

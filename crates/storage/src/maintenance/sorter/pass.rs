@@ -29,6 +29,8 @@ use crate::walk::{Purpose, Walk};
 /// The more files a pass takes, the fewer fsyncs sorting needs, but the more page cache and free
 /// space.
 pub const FILES_PER_PASS: usize = 4;
+/// One that picks a few batches out of its files needs neither.
+const FILES_PER_SLIGHT_PASS: usize = 32;
 /// A file stays open until its fsync, since the kernel may otherwise forget that a write has failed.
 const MOST_SEGMENTS_PER_JOB: usize = 32;
 
@@ -62,7 +64,9 @@ impl Pass {
     pub fn begin(goal: Goal, affordable_bytes: u64, catalog: &Catalog) -> Self {
         let (mut to_read, mut total_bytes) = (VecDeque::new(), 0);
         let files = catalog.contents.sealed.range(goal.from..);
-        for (&file, &bytes) in files.clone().take(FILES_PER_PASS).filter(|it| *it.0 <= goal.last) {
+        let is_slight = goal.is_selective() && goal.is_sparse;
+        let most_files = if is_slight { FILES_PER_SLIGHT_PASS } else { FILES_PER_PASS };
+        for (&file, &bytes) in files.clone().take(most_files).filter(|it| *it.0 <= goal.last) {
             total_bytes += bytes;
             if to_read.is_empty() || total_bytes <= affordable_bytes {
                 to_read.push_back((file, 0..bytes));
