@@ -81,10 +81,21 @@ impl Watch {
     }
 }
 
+/// It has its entry's hash, so that walking or splitting a chain fetches no other entry from memory.
 #[derive(Debug)]
 struct Link {
     next: u32,
-    is_changed: bool,
+    /// The hash, and [`CHANGED`].
+    bits: u32,
+}
+
+/// No hash has this bit.
+const CHANGED: u32 = 1 << 31;
+
+impl Link {
+    fn hash(&self) -> u32 {
+        self.bits & !CHANGED
+    }
 }
 
 impl ProducerTable {
@@ -106,7 +117,7 @@ impl ProducerTable {
 
     pub fn members_of(&self, family: ProducerId) -> impl Iterator<Item = ProducerId> {
         let linked = |place: u32| (place != NOWHERE).then_some(place as usize);
-        let first = self.has_families.then(|| self.buckets[self.bucket_of(family)]);
+        let first = self.has_families.then(|| self.buckets[self.bucket_of(self.hash_of(family))]);
         std::iter::successors(first.and_then(linked), move |&it| linked(self.links[it].next))
             .map(|place| self.entries[place].id)
             .filter(move |id| id.family() == family)
@@ -174,7 +185,7 @@ impl ProducerTable {
 
     pub fn take_changed(&mut self) -> Vec<Producer> {
         let take = |place: u32| {
-            self.links[place as usize].is_changed = false;
+            self.links[place as usize].bits &= !CHANGED;
             self.entries[place as usize]
         };
         std::mem::take(&mut self.changed).into_iter().map(take).collect()
@@ -196,7 +207,9 @@ impl ProducerTable {
 
     fn note_change(&mut self, place: usize) {
         self.watches.retain(|it| it.upgrade().map(|it| Watch(it).places().insert(place)).is_some());
-        if !std::mem::replace(&mut self.links[place].is_changed, true) {
+        let Link { bits, .. } = &mut self.links[place];
+        if *bits & CHANGED == 0 {
+            *bits |= CHANGED;
             self.changed.push(place as u32);
         }
     }
@@ -218,12 +231,14 @@ impl ProducerTable {
         if self.count() <= MOST_SCANNED {
             return self.entries.first_page().iter().position(|it| it.id == id);
         }
-        let mut place = self.buckets[self.bucket_of(id)];
+        let hash = self.hash_of(id);
+        let mut place = self.buckets[self.bucket_of(hash)];
         while place != NOWHERE {
-            if self.entries[place as usize].id == id {
+            let link = &self.links[place as usize];
+            if link.hash() == hash && self.entries[place as usize].id == id {
                 return Some(place as usize);
             }
-            place = self.links[place as usize].next;
+            place = link.next;
         }
         None
     }
@@ -233,7 +248,7 @@ impl ProducerTable {
         self.has_families |= producer.id.has_family();
         self.add_bucket();
         self.entries.push(producer);
-        self.links.push(Link { next: NOWHERE, is_changed: false });
+        self.links.push(Link { next: NOWHERE, bits: self.hash_of(producer.id) });
         self.link(place as u32);
         place
     }
@@ -253,15 +268,19 @@ impl ProducerTable {
     }
 
     fn link(&mut self, place: u32) {
-        let bucket = self.bucket_of(self.entries[place as usize].id);
+        let bucket = self.bucket_of(self.links[place as usize].hash());
         self.links[place as usize].next = std::mem::replace(&mut self.buckets[bucket], place);
+    }
+
+    fn hash_of(&self, id: ProducerId) -> u32 {
+        self.hasher.hash_one(id.family()) as u32 & !CHANGED
     }
 
     /// Takes the low bits of the hash, or one bit fewer if they name a bucket that does not exist
     /// yet.
-    fn bucket_of(&self, id: ProducerId) -> usize {
+    fn bucket_of(&self, hash: u32) -> usize {
         let width = self.buckets.len().next_power_of_two();
-        let bucket = self.hasher.hash_one(id.family()) as usize & (width - 1);
+        let bucket = hash as usize & (width - 1);
         if bucket < self.buckets.len() { bucket } else { bucket - width / 2 }
     }
 }
@@ -279,6 +298,10 @@ mod tests {
     fn producer(id: u64) -> Producer {
         let (id, epoch) = (ProducerId::new(id), ProducerEpoch::new(0));
         Producer::new(Stamp { id, epoch, sequence: None })
+    }
+
+    fn chain_of(table: &ProducerTable, producer: &Producer) -> usize {
+        table.bucket_of(table.hash_of(producer.id))
     }
 
     proptest! {
@@ -307,7 +330,7 @@ mod tests {
             let mut table = ProducerTable::default();
             (0..60_000).for_each(|nth| table.restore(producer(nth / used * block + nth % used)));
             let mut lengths = vec![0; table.count()];
-            table.all().for_each(|it| lengths[table.bucket_of(it.id)] += 1);
+            table.all().for_each(|it| lengths[chain_of(&table, it)] += 1);
             let longest = lengths.into_iter().max().unwrap();
             assert!(longest < 16, "{longest} in one chain, with {used} of each {block} ids used");
         }
@@ -317,10 +340,10 @@ mod tests {
     fn ids_that_were_chosen_to_share_a_chain_in_one_table_do_not_in_another() {
         let (mut studied, mut attacked) = (ProducerTable::default(), ProducerTable::default());
         (0..1024).for_each(|id| studied.restore(producer(id)));
-        let colliding = (0..).map(producer).filter(|it| studied.bucket_of(it.id) == 0);
+        let colliding = (0..).map(producer).filter(|it| chain_of(&studied, it) == 0);
         colliding.take(1024).for_each(|producer| attacked.restore(producer));
 
-        let in_one_chain = attacked.all().filter(|it| attacked.bucket_of(it.id) == 0).count();
+        let in_one_chain = attacked.all().filter(|it| chain_of(&attacked, it) == 0).count();
         assert!(in_one_chain < 16, "{in_one_chain} in one chain");
     }
 }
