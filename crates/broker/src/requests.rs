@@ -448,7 +448,7 @@ mod tests {
             index: 0,
             batch: Ok(batch()),
         });
-        let partitions = partitions.into();
+        let partitions = partitions.into_iter().collect();
         let produce =
             produce::Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
         let header =
@@ -506,7 +506,7 @@ mod tests {
         coordinators.late_mut().connect(ConnectionId(1), &shared.view);
 
         let topic = TopicRef::Name("scans".into());
-        let partitions = vec![produce::PartitionData { topic, index: 0, batch: Ok(batch()) }];
+        let partitions = [produce::PartitionData { topic, index: 0, batch: Ok(batch()) }].into();
         let write =
             produce::Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
         let topic = DeleteRecordsTopic::default()

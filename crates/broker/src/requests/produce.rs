@@ -33,7 +33,7 @@ use hawser_access::{Resource, Rights, User};
 use hawser_coordinator::transactions::Source;
 use hawser_model::{Instant, Offset, PartitionId, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Kind, Submitted};
-use hawser_protocol::kafka::produce::{self, Refusal, Written};
+use hawser_protocol::kafka::produce::{self, Parts, Refusal, Written};
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_replication::RetrySearch;
 use hawser_storage::Priority;
@@ -76,7 +76,7 @@ pub struct Produce {
     timeout: Duration,
     /// Searches of the log are given up once `timeout` has passed since then.
     asked_at: Instant,
-    batches: Vec<(Origin, Stage)>,
+    batches: Parts<(Origin, Stage)>,
     /// Its connection is closed in place of a response.
     hangs_up: bool,
 }
@@ -130,7 +130,7 @@ impl Producers {
         let sender =
             Sender { source, profile, listener, user, rights, version, acks, transactional_id };
 
-        let mut batches = Vec::with_capacity(partitions.len());
+        let mut batches = Parts::with_capacity(partitions.len());
         for (place, partition) in partitions.into_iter().enumerate() {
             let (origin, batch) = Origin::of(&cx.view.cluster, &sender, partition);
             let admitted = self.admit(cx, place, (&sender, &origin), batch, timeout);

@@ -38,6 +38,7 @@ struct Entry {
 
 /// All but the commonest are boxed, since the enum is moved each time that a request resumes.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are Produce requests")]
 pub enum Waiting {
     Produce(produce::Produce),
     /// A Fetch that is being answered. One that waits for records is kept in its fetch session.

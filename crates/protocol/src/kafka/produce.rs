@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use hawser_model::{Offset, Timestamp};
+use smallvec::SmallVec;
 
 pub use super::checks::{Checks, Denial, Screen};
 use super::codec::{Decode, Encode};
@@ -11,13 +12,16 @@ use super::wire::{Reader, Writer};
 use super::{ErrorCode, Header, LeaderHint, Malformed, StrBytes, TopicRef, Unencodable};
 use crate::batch::{Compression, Contents, Invalid, Keyless, Submitted};
 
+/// Something for each partition of a request. Most requests have one, which takes no allocation.
+pub type Parts<T> = SmallVec<[T; 1]>;
+
 #[derive(Clone, Debug)]
 pub struct Request {
     pub transactional_id: Option<StrBytes>,
     /// As the client sent it, and not yet validated.
     pub acks: i16,
     pub timeout: Duration,
-    pub partitions: Vec<PartitionData>,
+    pub partitions: Parts<PartitionData>,
 }
 
 #[derive(Clone, Debug)]
@@ -31,7 +35,7 @@ pub struct PartitionData {
 /// In the order of the request.
 #[derive(Clone, Debug, Default)]
 pub struct Response {
-    pub partitions: Vec<PartitionResult>,
+    pub partitions: Parts<PartitionResult>,
     /// How long the client is to wait, for being over a quota.
     pub throttle: Duration,
 }
@@ -130,7 +134,7 @@ fn read_request(reader: &mut Reader, version: i16, checks: &mut Checks) -> Optio
     let transactional_id = reader.nullable_string()?;
     let acks = reader.i16()?;
     let timeout = super::timeout(reader.i32()?);
-    let mut partitions = Vec::with_capacity(1);
+    let mut partitions = Parts::new();
     let most = MAX_PARTITIONS.min(MAX_EMPTY_ENTRIES + reader.bytes.len() / LEAST_BATCH_BYTES);
     for _ in 0..reader.count().filter(|&topics| topics <= most)? {
         let topic = read_topic(reader, version)?;

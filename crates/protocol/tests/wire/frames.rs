@@ -121,7 +121,10 @@ fn a_produce_is_answered_in_every_version() {
             },
         );
 
-        let response = produce::Response { partitions: partitions.into(), ..Default::default() };
+        let response = produce::Response {
+            partitions: partitions.into_iter().collect(),
+            ..Default::default()
+        };
         let seen = as_seen_by_a_client::<ProduceRequest>(response, version);
         let [written, refused] = &seen.responses[0].partition_responses[..] else { panic!() };
         assert_eq!((written.error_code, written.base_offset), (0, 9));

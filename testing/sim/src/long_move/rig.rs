@@ -160,7 +160,7 @@ impl Rig {
         let header =
             Header { key: ApiKey::Produce, version: 12, correlation_id: 0, client_id: None };
         let (topic, batch) = (TopicRef::Name("large".into()), Ok(self.pattern.0.clone()));
-        let partitions = vec![produce::PartitionData { topic, index: 0, batch }];
+        let partitions = [produce::PartitionData { topic, index: 0, batch }].into();
         let body =
             produce::Request { transactional_id: None, acks: -1, timeout: seconds(30), partitions };
         let request = Request { header, body: RequestBody::Produce(body) };

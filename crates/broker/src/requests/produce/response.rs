@@ -85,7 +85,7 @@ impl Produce {
             let result = if may_feign_commit { result.map_err(make_fatal) } else { result };
             PartitionResult { topic, index, result }
         });
-        let partitions: Vec<_> = results.collect();
+        let partitions = produce::Parts::from_iter(results);
         let may_be_late = |it: &PartitionResult| {
             it.result.as_ref().is_err_and(|refusal| refusal.code == MAY_BE_LATE)
         };

@@ -16,7 +16,7 @@ fn write(correlation_id: i32) -> Vec<u8> {
 fn written(name_bytes: usize) -> Response {
     let topic = TopicRef::Name("x".repeat(name_bytes).into());
     let result = Err(ErrorCode::UnknownTopicOrPartition.into());
-    let partitions = vec![PartitionResult { topic, index: 0, result }];
+    let partitions = [PartitionResult { topic, index: 0, result }].into();
     produce::Response { partitions, ..Default::default() }.into()
 }
 

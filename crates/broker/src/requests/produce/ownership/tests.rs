@@ -47,7 +47,7 @@ fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
         let batch = batch.record(Timestamp::new(0), None, Some(value)).finish();
         let mut send = |is_reconnected: bool| {
             let (topic, batch) = (TopicRef::Name("scans".into()), Ok(batch.clone()));
-            let partitions = vec![PartitionData { topic, index: 0, batch }];
+            let partitions = [PartitionData { topic, index: 0, batch }].into();
             let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
             let opened_at = shared.view.now() + SECOND * is_reconnected.into();
             let source = Source { connection: 1, opened_at, ..Source::default() };
