@@ -2,8 +2,12 @@
 
 A lease on one of its files makes the kernel hold up its opening for 45 s. CONTROL=1 takes no lease.
 """
-from lib_known import *
 import fcntl
+import os
+import signal
+
+from lib import CONTROL, Cluster, until, verdict
+from lib_known import disk, lost, served, write
 
 c = Cluster(disks=1)
 path: str = disk(c, 1)
