@@ -277,9 +277,11 @@ impl Coordinators {
             Message::PartitionsAdded(id, result) => {
                 self.partition_adds.take_answer(env, id, result)
             }
-            Message::LastAbort(producer, serial, abort) => self
-                .late_mut()
-                .note_last_abort(hawser_coordinator::Granted { producer, serial }, abort),
+            Message::LastAbort(producer, serial, abort) => self.late_mut().note_last_abort(
+                hawser_coordinator::Granted { producer, serial },
+                abort,
+                env.view.now(),
+            ),
             Message::WriteMarker(delivery) => {
                 self.markers.take_delivery(env, replicas, &mut self.shards.groups, from, delivery);
             }

@@ -24,14 +24,15 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
 use hawser_coordinator::Granted;
+use hawser_coordinator::transactions::Source;
 use hawser_model::metadata::Topic;
 use hawser_model::{Instant, Map, Recreation, Timestamp};
 use hawser_protocol::peer::control::AsOf;
 
 use self::ledger::Ledger;
-use self::table::{Action, Conflict, Proven, Work};
-use self::writes::Writes;
-use crate::event::ConnectionId;
+use self::table::{Action, Conflict, Proven};
+use self::writes::Barriers;
+use crate::event::{ConnectionId, RequestId};
 use crate::view::View;
 use crate::waiter::Sent;
 
@@ -40,6 +41,9 @@ use crate::waiter::Sent;
 const ACCEPTED_WITHIN: Duration = Duration::from_millis(200);
 const READ_WITHIN: Duration = Duration::from_secs(4);
 
+/// No client is taken to time out sooner.
+const LEAST_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// How long after a cut TCP may wait before it sends a request again.
 const RESENT_WITHIN: Duration = Duration::from_secs(130);
 
@@ -47,7 +51,7 @@ const RESENT_WITHIN: Duration = Duration::from_secs(130);
 pub struct Late {
     connections: Map<ConnectionId, Evidence>,
     ledger: Ledger,
-    writes: Writes,
+    barriers: Barriers,
 }
 
 /// What is known of when an open connection's requests were sent.
@@ -59,10 +63,12 @@ pub struct Evidence {
     probed: Option<Moment>,
     /// Its client has waited for the answer to an ApiVersions, so it sent nothing else before the accept.
     is_greeted: bool,
-    /// A hash of its user and client id, which its client's other connections share.
+    /// A hash of its user, its client id and its kind, which its client's other connections share.
     client: Option<u64>,
-    /// When its last request came, and how long after the one before. Produce and Fetch do not count.
-    heard: (Instant, Duration),
+    /// When its last request came. Produce and Fetch do not count.
+    heard_at: Instant,
+    /// It has once gone without one for long enough that its client may have timed out.
+    pub has_idled: bool,
     /// When its client's machine was last found silent, if no request has come since.
     silent_at: Option<Instant>,
     /// Until then, its requests may have been sent during that silence.
@@ -71,8 +77,6 @@ pub struct Evidence {
     advanced_at: Option<Timestamp>,
     /// The last transaction of which it has carried a request.
     transaction: Option<Granted>,
-    /// It has just carried an abort, so it will carry the next transaction's first request.
-    is_aborting: bool,
 }
 
 /// One moment on this broker's clock, and in its metadata.
@@ -123,8 +127,8 @@ impl Evidence {
 
 impl Late {
     pub fn connect(&mut self, id: ConnectionId, view: &View) {
-        let (opened, heard) = (Moment::now(view), (view.now(), Duration::ZERO));
-        self.connections.insert(id, Evidence { id: id.0, opened, heard, ..Evidence::default() });
+        let (opened, heard_at) = (Moment::now(view), view.now());
+        self.connections.insert(id, Evidence { id: id.0, opened, heard_at, ..Evidence::default() });
     }
 
     pub fn disconnect(&mut self, id: ConnectionId) {
@@ -152,38 +156,51 @@ impl Late {
         self.note(id, |it| it.silent_at = Some(now));
     }
 
+    /// A request that has arrived belongs to this transaction.
+    pub fn note_transaction(&mut self, source: Source, transaction: Granted) {
+        self.note(ConnectionId(source.connection), |it| it.transaction = Some(transaction));
+    }
+
+    /// With the last transaction of which its connection has carried a request.
+    pub fn following(&self, source: Source) -> Source {
+        let own = self.of(ConnectionId(source.connection));
+        Source { follows: own.and_then(|it| it.transaction), ..source }
+    }
+
     pub fn note_request(&mut self, id: ConnectionId, client: impl Hash, now: Instant) {
         self.note(id, |it| {
-            it.client.get_or_insert_with(|| hash(client));
-            it.heard = (now, now - it.heard.0);
+            it.client = Some(hash(client));
+            it.has_idled |= now >= std::mem::replace(&mut it.heard_at, now) + LEAST_TIMEOUT;
             if it.silent_at.take().is_some_and(|at| now < at + RESENT_WITHIN) {
                 it.held_up_until = now + READ_WITHIN;
             }
         });
     }
 
-    /// Decides on the request that has just been read. `may_be_first` says that it may have come with the
-    /// last packet of its connection's handshake.
+    /// Decides on the request that has just been read. A producer's is no `change`: KafkaJS loses records when it
+    /// retries, so a pause must not make it, and it crashes at a closure behind a probe's byte.
     pub fn decide(
         &self,
         view: &View,
-        (id, may_be_first): (ConnectionId, bool),
-        work: Work,
+        id: RequestId,
+        is_change: bool,
         conflict: Conflict,
     ) -> Action {
-        let Some(own) = self.of(id) else { return Action::Refuse };
-        let is_new = may_be_first && view.now() < own.opened.at + READ_WITHIN;
+        let Some(own) = self.of(id.connection) else { return Action::Refuse };
+        // It may have come with the last packet of its connection's handshake.
+        let is_first = (is_change || id.serial == 0) && view.now() < own.opened.at + READ_WITHIN;
         let proven = match (own.probed, conflict) {
+            (_, Conflict::Overtaken(_)) if is_change && own.is_held_up(view) => Proven::HeldUp,
             (Some(probed), Conflict::Overtaken(at)) if probed.at >= at => Proven::Probed,
-            (None, _) if is_new && !own.is_greeted => Proven::Nothing,
+            (None, _) if is_first && !own.is_greeted => Proven::Nothing,
             _ => Proven::Opened,
         };
-        table::look_up(work, conflict, proven, own.is_held_up(view))
+        table::look_up(conflict, proven)
     }
 
-    /// What the controller is told of a change that has just been read. Its client is taken to wait for at
-    /// least `patience`.
-    pub fn sent(&self, view: &View, id: ConnectionId, patience: Duration) -> Sent {
+    /// What the controller is told of a change that has just been read. A client that `repeats` it unseen needs
+    /// no benefit of the doubt.
+    pub fn sent(&self, view: &View, id: ConnectionId, repeats: bool) -> Sent {
         let Some(own) = self.of(id) else { return Sent::default() };
         let is_held_up = own.is_held_up(view);
         // After a pause, the metadata may have caught up before the connection was accepted.
@@ -193,9 +210,12 @@ impl Late {
             index: if is_unknown { 0 } else { own.opened.index },
             connection: Some(id.0),
             client: own.client,
-            is_busy: own.heard.1 < patience,
+            is_busy: !own.has_idled,
         };
-        Sent { as_of, at: (!is_held_up).then(|| view.clock.outside()) }
+        Sent {
+            as_of,
+            at: (!(is_held_up || repeats && own.has_idled)).then(|| view.clock.outside()),
+        }
     }
 }
 

@@ -244,15 +244,11 @@ impl Active {
         // A refusal has changed nothing. On full disks it would wait for good, and the change behind it too.
         let may_revoke = refusal.is_none() && request.may_revoke();
         let storing = if refusal.is_some() { Storing::Nothing } else { Storing::before(&request) };
-        let records = self.state_machine.pending_records();
         let mut reply = match request {
             _ if let Some(refusal) = refusal => refusal,
             Request::DescribeController => Reply::Controller(self.describe(now, quorum).into()),
             request => self.state_machine.ask(now, id, request, &quorum.heard(now)),
         };
-        if self.state_machine.pending_records() == records {
-            self.overtaking.note_no_record();
-        }
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
         }

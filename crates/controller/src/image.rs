@@ -164,7 +164,9 @@ impl MetadataImage {
         self.applied = position;
         notes.iter().for_each(|note| self.notes.apply(note));
         event_log.into_iter().for_each(|entry| self.event_log.push(entry));
-        if opens_term || !records.is_empty() {
+        // A connection that is opened after an operator's request must be known to be, even if that changed nothing.
+        let has_served = notes.iter().any(|it| matches!(it, Note::Answered(..)));
+        if opens_term || has_served || !records.is_empty() {
             let cluster = Arc::make_mut(&mut self.cluster);
             for record in &records {
                 cluster.apply(record);

@@ -23,8 +23,6 @@ use self::Use::*;
 const MOST_SUBJECTS: usize = 100_000;
 
 pub struct Overtaking {
-    /// The subjects of the request that was last noted, each with its former [`Change::recorded`].
-    last_noted: Vec<(Subject, u64)>,
     /// The last change of each subject.
     changes: BTreeMap<Subject, Change>,
     /// Any other subject may have been changed up to this index.
@@ -33,9 +31,6 @@ pub struct Overtaking {
 
 #[derive(Clone, Copy)]
 struct Change {
-    /// The index of the subject's last change that made a record. Brokers hear of no other index, so
-    /// only a connection from before this one is sure to be older than a change.
-    recorded: u64,
     /// In the metadata log.
     index: u64,
     /// A hash of the request.
@@ -70,14 +65,7 @@ enum Use {
 
 impl Overtaking {
     pub fn after(index: u64) -> Self {
-        Self { last_noted: Vec::new(), changes: BTreeMap::new(), forgotten: index }
-    }
-
-    /// The request that was just served was rejected, or changed nothing.
-    pub fn note_no_record(&mut self) {
-        for (subject, recorded) in self.last_noted.drain(..) {
-            self.changes.entry(subject).and_modify(|it| it.recorded = recorded);
-        }
+        Self { changes: BTreeMap::new(), forgotten: index }
     }
 
     /// Notes a request that is about to be served at `index`, or returns its refusal.
@@ -87,27 +75,18 @@ impl Overtaking {
         (id, request, as_of): (AskId, &Request, Option<AsOf>),
         index: u64,
     ) -> Option<Reply> {
-        self.last_noted.clear();
         if request.is_harmless_to_repeat() {
             return None;
         }
         if self.changes.len() > MOST_SUBJECTS {
             *self = Self::after(index);
         }
-        let Subjects(subjects) = Subjects::of(cluster, request);
         let contents = hash(hawser_format::encode(request, FeatureLevel::NEWEST));
         let AsOf { index: since, connection, client, is_busy } =
             as_of.unwrap_or(AsOf { index: u64::MAX, ..AsOf::default() });
+        let Subjects(subjects) = Subjects::of(cluster, request, is_busy);
         let author = connection.map(|it| hash((id.boot, it)));
-        let change = Change {
-            recorded: index,
-            index,
-            contents,
-            author,
-            serial: id.serial,
-            broker: id.boot,
-            client,
-        };
+        let change = Change { index, contents, author, serial: id.serial, broker: id.boot, client };
         // The instances of a service often all ask for the same at once. That undoes nothing, except
         // where the effect depends on the moment.
         let may_repeat = !matches!(request, Request::Operate { .. } | Request::Mirror(..));
@@ -116,13 +95,11 @@ impl Overtaking {
         };
         // Stock clients send many changes to any broker, so those may follow the client's own at another.
         // Before level 6 that cannot be told.
-        let is_by_same_client = |it: &Change| {
-            client.is_none() || is_busy && it.client == client && it.broker != id.boot
-        };
+        let is_by_same_client =
+            |it: &Change| client.is_none() || it.client == client && it.broker != id.boot;
         let conflicts = subjects.iter().map(|(subject, usage)| match self.changes.get(subject) {
             None => self.forgotten,
             Some(last) if !is_rival(last) || may_repeat && last.contents == contents => 0,
-            Some(last) if last.recorded <= since => last.index,
             Some(last) => match usage {
                 Destroys if author.is_some() => Reply::UNDOES,
                 Replaces | Follows if !is_by_same_client(last) => Reply::UNDOES,
@@ -138,17 +115,16 @@ impl Overtaking {
             // One that has passed only as the twin of another's, or of a later one, does not vouch for those behind it.
             let twin =
                 self.changes.get(&subject).filter(|it| it.contents == contents && is_rival(it));
-            let change =
-                twin.map_or(change, |&it| Change { recorded: index, index, author: None, ..it });
-            let former = self.changes.insert(subject, change);
-            self.last_noted.push((subject, former.map_or(0, |it| it.recorded)));
+            let change = twin.map_or(change, |&it| Change { index, author: None, ..it });
+            self.changes.insert(subject, change);
         }
         None
     }
 }
 
 impl Subjects {
-    fn of(cluster: &Cluster, request: &Request) -> Self {
+    /// A request that comes on a busy connection cannot have timed out.
+    fn of(cluster: &Cluster, request: &Request, is_busy: bool) -> Self {
         let mut all = Self::default();
         let name = |id: TopicId| cluster.topic(id).map(|it| it.name.as_str());
         match request {
@@ -171,9 +147,13 @@ impl Subjects {
                     all.add(Changes, ("topic", name));
                     all.add(Follows, ("deletion", name));
                     all.add_configs(hash(it.topic), it.replace_all, &it.edits);
-                    let keys = ["retention.ms", "retention.bytes", "cleanup.policy"].into_iter();
-                    let shortened = keys.filter(|key| shortens(cluster, it, key) == Some(true));
-                    shortened.for_each(|key| all.add(Destroys, (hash(it.topic), key)));
+                    for key in ["retention.ms", "retention.bytes", "cleanup.policy"] {
+                        let Some(shortens) = shortens(cluster, it, key) else { continue };
+                        all.add(
+                            if shortens && !is_busy { Destroys } else { Changes },
+                            (hash(it.topic), key),
+                        );
+                    }
                 }
             }
             Request::AlterSettings { changes, .. } => {
@@ -232,6 +212,7 @@ impl Subjects {
 }
 
 /// Whether it lowers this limit of the topic's retention, or changes its cleanup policy. A negative value sets no limit.
+/// `None` if it leaves that alone.
 fn shortens(cluster: &Cluster, change: &ConfigChange, key: &str) -> Option<bool> {
     let setting = TopicSetting::named(key)?;
     let old = setting.value_in(&cluster.topic(change.topic)?.settings);
@@ -306,30 +287,6 @@ mod tests {
 
         assert!(ask(1, 2).is_none());
         assert!(ask(2, 1).is_none());
-    }
-
-    #[test]
-    fn a_change_that_made_no_record_has_a_new_connection_probed_and_not_refused() {
-        let mut overtaking = Overtaking::after(0);
-        let mut ask = |connection, (since, index), makes_a_record: bool| {
-            let id = AskId { boot: Nonce::default(), serial: connection };
-            let partition = PartitionId { topic: TopicId::new(1), index: 0 };
-            let operations = vec![Operation::Cancel(partition)];
-            let request = Request::Operate { operations, dry_run: false };
-            let (connection, client) = (Some(connection), Some(connection));
-            let as_of = Some(AsOf { index: since, connection, client, is_busy: false });
-            let reply =
-                overtaking.refuse_or_note(&Cluster::default(), (id, &request, as_of), index);
-            if !makes_a_record {
-                overtaking.note_no_record();
-            }
-            reply
-        };
-
-        assert!(ask(1, (4, 5), true).is_none());
-        assert!(ask(2, (5, 6), false).is_none());
-        assert!(matches!(ask(3, (5, 7), false), Some(Reply::Overtaken(6))));
-        assert!(matches!(ask(4, (4, 8), false), Some(Reply::Overtaken(Reply::UNDOES))));
     }
 
     #[test]

@@ -207,7 +207,9 @@ impl Markers {
             return Vec::new();
         };
         let replica_id = leading.replica_id;
-        if view.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
+        let is_of_offsets =
+            view.cluster.topic(partition.topic).is_some_and(|it| it.name == Topic::GROUPS);
+        if is_of_offsets {
             match groups.serving(view, replicas, partition.index, Intent::Write) {
                 Ok(shard) => shard.apply_marker(&entry),
                 Err(_) => {
@@ -216,7 +218,8 @@ impl Markers {
                 }
             }
         }
-        let suspects = self.late.note_marker(leading, marker, offset_adds, view.now());
+        let log = (is_of_offsets.then_some(partition), leading);
+        let suspects = self.late.note_marker(log, marker, offset_adds, view.now());
         let end = shard::append(view, replicas, replica_id, &entry);
         replicas.await_commit(env, replica_id, last(end), COMMIT_TIMEOUT, waiter);
         suspects

@@ -10,7 +10,7 @@ use std::time::Duration;
 use hawser_model::Now;
 use hawser_protocol::peer::admin::{Reply, Request};
 
-use super::table::{Action, Conflict, Proven, Work, look_up};
+use super::table::{Action, Conflict, Proven, look_up};
 use crate::env::Env;
 use crate::event::{Caller, Proof};
 use crate::view::View;
@@ -54,7 +54,8 @@ pub fn resume(env: &mut Env, mut change: Box<Change>, outcome: Outcome) {
             // Only one byte can be sent ahead, so a second probe counts only while the first is fresh.
             let is_held_up = change.proven_at.is_some_and(|at| !is_fresh(env.view, at))
                 || change.sent.at.is_none_or(|at| clock.most_time_since(at) >= change.timeout);
-            match (look_up(Work::Changing, conflict, Proven::Opened, is_held_up), change.caller) {
+            let proven = if is_held_up { Proven::HeldUp } else { Proven::Opened };
+            match (look_up(conflict, proven), change.caller) {
                 (Action::Refuse, Caller::Kafka(_)) => env.out.wake(change.waiter, outcome),
                 (Action::Refuse, _) => env.out.wake(change.waiter, Outcome::Answered(None)),
                 (_, caller) => {

@@ -9,39 +9,29 @@
 //! Nothing here is stored. A new coordinator takes its election for a change of each offset that the client
 //! itself may have committed at another.
 
-use std::collections::BTreeMap;
 use std::hash::Hash;
 
 use hawser_coordinator::Groups;
-use hawser_coordinator::groups::{Commit, Committed, Committer, Position};
+use hawser_coordinator::groups::{Commit, Committer, Position};
 use hawser_coordinator::transactions::Source;
 use hawser_model::{Instant, PartitionId};
 
 use super::table::Conflict;
 use super::{Evidence, Late, hash};
 use crate::event::ConnectionId;
+use crate::generations::Generations;
 use crate::view::View;
 
-/// At least this many of the latest subjects are remembered, and at most twice as many.
-const GENERATION: usize = 100_000;
-
+/// By a hash of the [`Subject`].
 #[derive(Default)]
-pub struct Ledger {
-    /// By a hash of the [`Subject`].
-    recent: BTreeMap<u64, Changes>,
-    older: BTreeMap<u64, Changes>,
-    recent_since: Option<Instant>,
-    /// A subject that is in neither may have been changed until then.
-    forgotten_at: Option<Instant>,
-}
+pub struct Ledger(Generations<Changes, u64>);
 
 /// Each but the last two begins with a group's id.
 #[derive(Clone, Copy, Hash)]
 pub enum Subject<'a> {
-    /// As changed by a client that is no member. Members have their own two, since they commit many at once.
+    /// As changed by a client that is no member. Members have their own, since they commit many at once.
     Offset(&'a str, PartitionId),
     OffsetsOfMember(&'a str, &'a str),
-    OffsetsOfAnyMember(&'a str),
     Membership(&'a str, &'a str),
     GroupDeletion(&'a str),
     OffsetDeletion(&'a str),
@@ -68,25 +58,24 @@ struct Change {
 }
 
 impl Ledger {
-    fn get(&self, key: u64) -> Option<&Changes> {
-        self.recent.get(&key).or_else(|| self.older.get(&key))
+    fn last(&self, subject: Subject) -> Option<Change> {
+        self.0.peek(hash(subject)).map(|it| it.last)
     }
 
     fn note(&mut self, subject: Subject, last: Change) {
-        let (key, earlier) = (hash(subject), self.get(hash(subject)).copied());
-        if self.recent.len() == GENERATION {
-            self.older = std::mem::take(&mut self.recent);
-            self.forgotten_at = self.recent_since.replace(last.at);
-        }
-        let is_own = |it: Changes| it.last.connection == last.connection;
-        let before = earlier.and_then(|it| if is_own(it) { it.before } else { Some(it.last) });
-        let last_rewind = last.is_rewind.then_some(last).or(earlier.and_then(|it| it.last_rewind));
-        self.recent.insert(key, Changes { last, before, last_rewind });
+        let new = Changes { last, before: None, last_rewind: None };
+        let it = self.0.renew(hash(subject), new, last.at);
+        let before = if it.last.connection == last.connection { it.before } else { Some(it.last) };
+        *it = Changes {
+            last,
+            before,
+            last_rewind: last.is_rewind.then_some(last).or(it.last_rewind),
+        };
     }
 
     /// The latest changes that other connections have made since this one was opened.
     fn rivals(&self, subject: Subject, own: &Evidence) -> impl Iterator<Item = Change> {
-        let known = self.get(hash(subject)).map(|it| [Some(it.last), it.before, it.last_rewind]);
+        let known = self.0.peek(hash(subject)).map(|it| [Some(it.last), it.before, it.last_rewind]);
         let changes = known.into_iter().flatten().flatten();
         changes.filter(|it| it.connection != own.id && it.at >= own.opened.at)
     }
@@ -106,16 +95,16 @@ impl Late {
     pub fn conflict_of_commit(
         &self,
         view: &View,
-        (own, source): (&Evidence, Source),
+        (own, source, is_operator): (&Evidence, Source, bool),
         commit @ &Commit { group, member, .. }: &Commit,
         (groups, elected_at): (&Groups, Option<Instant>),
     ) -> Conflict {
         let (is_member, time) = (!member.is_empty(), view.clock.cluster_now());
-        let is_reader = is_member || has_read(commit) || own.advanced_at.is_some();
+        let is_reader = is_member || has_read(commit) || own.advanced_at.is_some() && !is_operator;
         // sarama drops a member's commit that is refused, and its generation shields the other members.
         let since = if is_member { own.last_proof() } else { own.opened };
         let elected_at = elected_at.filter(|&at| at >= since.at);
-        let unknown = elected_at.max(self.ledger.forgotten_at.filter(|&at| at >= own.opened.at));
+        let unknown = elected_at.max(self.ledger.0.forgotten_at.filter(|&at| at >= own.opened.at));
         let mut conflict = unknown.map_or(Conflict::None, Conflict::Overtaken);
 
         let (mut goes_back, mut has_moved_elsewhere) = (false, false);
@@ -130,14 +119,17 @@ impl Late {
             if let (None, Some(topic)) = (old, view.cluster.topic(partition.topic)) {
                 conflict = conflict.max(own.conflict_with_namesake(topic, time.instant));
             }
-            // A reader may have been rewound before the last commit, so its author speaks only for an operator's.
-            let here = || self.ledger.get(hash(Subject::Offset(group, partition)));
-            let is_recent = |old: &Committed| {
+            let is_recent = old.is_some_and(|old| {
                 Some(old.at) > own.advanced_at
                     && !source.was_opened_after(time.corrected(old.at), time)
-                    && (is_reader || !is_by_member && here().map(|it| it.last.at) <= elected_at)
-            };
-            has_moved_elsewhere |= elected_at.is_some() && (pending || old.is_some_and(is_recent));
+            });
+            if is_recent && is_by_member && !is_member {
+                conflict = conflict.max(Conflict::Overtaken(time.instant));
+            }
+            // A reader may have been rewound before the last commit, so its author speaks only for an operator's.
+            let here = || self.ledger.last(Subject::Offset(group, partition)).map(|it| it.at);
+            has_moved_elsewhere |= elected_at.is_some()
+                && (pending || is_recent && (is_reader || !is_by_member && here() <= elected_at));
         }
         if has_moved_elsewhere && (goes_back || !is_member) {
             return Conflict::Undoes;
@@ -149,12 +141,11 @@ impl Late {
             let is_alike = rival.author == author;
             let undoes = match subject {
                 Subject::OffsetsOfMember(..) => is_newer && (reverses || is_alike),
-                Subject::OffsetsOfAnyMember(_) => return Conflict::Overtaken(rival.at),
                 _ if is_member => false,
                 _ if is_reader => reverses && (is_newer || is_alike || rival.is_rewind),
                 _ => {
                     let is_open = self.of(ConnectionId(rival.connection)).is_some();
-                    reverses && (is_alike || is_newer && is_open)
+                    reverses && (is_alike || is_newer && is_open && !is_operator)
                 }
             };
             match (undoes, reverses || is_newer) {
@@ -163,12 +154,12 @@ impl Late {
                 (false, false) => Conflict::None,
             }
         };
-        let whole: &[_] = match is_member {
-            true => &[Subject::OffsetsOfMember(group, member)],
-            false => &[Subject::OffsetsOfAnyMember(group), Subject::GroupDeletion(group)],
+        let whole = if is_member {
+            Subject::OffsetsOfMember(group, member)
+        } else {
+            Subject::GroupDeletion(group)
         };
-        let offsets = commit.offsets.iter().map(|it| Subject::Offset(group, it.0));
-        let subjects = offsets.chain(whole.iter().copied());
+        let subjects = commit.offsets.iter().map(|it| Subject::Offset(group, it.0)).chain([whole]);
         let judged =
             subjects.flat_map(|it| self.ledger.rivals(it, own).map(move |by| judge(it, by)));
         judged.fold(conflict, Conflict::max)
@@ -187,7 +178,6 @@ impl Late {
             offsets.for_each(|it| self.ledger.note(Subject::Offset(group, it.0), change));
         } else {
             self.ledger.note(Subject::OffsetsOfMember(group, member), change);
-            self.ledger.note(Subject::OffsetsOfAnyMember(group), change);
         }
     }
 
@@ -202,7 +192,7 @@ impl Late {
 
     /// A member's late heartbeat or JoinGroup could give up partitions that it reads by now.
     pub fn note_member(&mut self, id: ConnectionId, member: Subject, at: Instant) -> Conflict {
-        match self.ledger.get(hash(member)).map(|it| it.last.connection) {
+        match self.ledger.last(member).map(|it| it.connection) {
             Some(last) if last > id.0 => return Conflict::Undoes,
             Some(last) if last == id.0 => {}
             _ => self.note_deletion(id, member, at),

@@ -9,15 +9,7 @@ use hawser_coordinator::transactions::{MAY_BE_LATE, NEEDS_PROBE};
 use hawser_model::Instant;
 use hawser_protocol::kafka::ErrorCode;
 
-use self::{Action::*, Proven::*, Work::*};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Work {
-    /// A producer's write or call. KafkaJS loses records when it retries one, so a pause must not make it.
-    Producing,
-    /// A commit of offsets, a member's request, a deletion, or a change of the metadata.
-    Changing,
-}
+use self::{Action::*, Proven::*};
 
 /// What has happened since a request's connection was opened, other than on that connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +40,8 @@ pub enum Proven {
     Nothing,
     /// When the broker accepted the connection.
     Opened,
+    /// The same, and no probe can show more: it may have timed out on a connection that stays open.
+    HeldUp,
     /// At a probe, which came after whatever has overtaken the request.
     Probed,
 }
@@ -61,34 +55,23 @@ pub enum Action {
     Refuse,
 }
 
-/// The fifth column says whether a cut or a pause may have held the request up, if that matters.
-type Row = (&'static str, &'static [Work], Conflict, &'static [Proven], Option<bool>, Action);
-
-const ANY_WORK: &[Work] = &[Producing, Changing];
-const ANY_PROOF: &[Proven] = &[Nothing, Opened, Probed];
 const OVERTAKEN: Conflict = Conflict::Overtaken(Instant::new(0));
 
 #[rustfmt::skip]
-static TABLE: [Row; 8] = [
-    //                     work          conflict          proven              held up      action
-    ("undisturbed",        ANY_WORK,     Conflict::None,   &[Opened, Probed],  None,        Take),
-    ("first request",      ANY_WORK,     Conflict::None,   &[Nothing],         None,        Probe),
-    ("overtaken write",    &[Producing], OVERTAKEN,        &[Nothing, Opened], None,        Probe),
-    ("concurrent write",   &[Producing], OVERTAKEN,        &[Probed],          None,        Take),
-    ("overtaken change",   &[Changing],  OVERTAKEN,        &[Nothing, Opened], Some(false), Probe),
-    ("concurrent change",  &[Changing],  OVERTAKEN,        &[Probed],          Some(false), Take),
-    ("held-up change",     &[Changing],  OVERTAKEN,        ANY_PROOF,          Some(true),  Refuse),
-    ("undoing",            ANY_WORK,     Conflict::Undoes, ANY_PROOF,          None,        Refuse),
+static TABLE: [(&str, Conflict, &[Proven], Action); 6] = [
+    ("undisturbed",   Conflict::None,   &[Opened, HeldUp, Probed],          Take),
+    ("first request", Conflict::None,   &[Nothing],                         Probe),
+    ("overtaken",     OVERTAKEN,        &[Nothing, Opened],                 Probe),
+    ("concurrent",    OVERTAKEN,        &[Probed],                          Take),
+    ("held up",       OVERTAKEN,        &[HeldUp],                          Refuse),
+    ("undoing",       Conflict::Undoes, &[Nothing, Opened, HeldUp, Probed], Refuse),
 ];
 
-pub fn look_up(work: Work, conflict: Conflict, proven: Proven, is_held_up: bool) -> Action {
+pub fn look_up(conflict: Conflict, proven: Proven) -> Action {
     let conflict = if let Conflict::Overtaken(_) = conflict { OVERTAKEN } else { conflict };
-    let mut rows = TABLE.iter().filter(|(_, works, its_conflict, proofs, held_up, _)| {
-        (works.contains(&work) && *its_conflict == conflict && proofs.contains(&proven))
-            && held_up.is_none_or(|it| it == is_held_up)
-    });
+    let mut rows = TABLE.iter().filter(|row| row.1 == conflict && row.2.contains(&proven));
     let (Some(&(row, .., action)), None) = (rows.next(), rows.next()) else {
-        panic!("{work:?}, {conflict:?}, {proven:?} and {is_held_up} have no row, or two")
+        panic!("{conflict:?} and {proven:?} have no row, or two")
     };
     if action != Take {
         tracing::debug!(row, ?action, "a request may be late");
@@ -102,16 +85,13 @@ mod tests {
 
     #[test]
     fn each_request_has_one_row_and_only_a_conflict_has_it_refused() {
-        for (&work, is_held_up) in ANY_WORK.iter().flat_map(|it| [(it, false), (it, true)]) {
-            for &proven in ANY_PROOF {
-                let [alone, overtaken, undoing] = [Conflict::None, OVERTAKEN, Conflict::Undoes]
-                    .map(|conflict| look_up(work, conflict, proven, is_held_up));
+        for proven in [Nothing, Opened, HeldUp, Probed] {
+            let [alone, overtaken, undoing] =
+                [Conflict::None, OVERTAKEN, Conflict::Undoes].map(|it| look_up(it, proven));
 
-                assert_eq!(alone, if proven == Nothing { Probe } else { Take });
-                assert!(overtaken != Take || proven == Probed);
-                assert!(overtaken != Probe || proven != Probed, "a proof is remembered");
-                assert_eq!(undoing, Refuse);
-            }
+            assert_eq!(alone, if proven == Nothing { Probe } else { Take });
+            assert_eq!(overtaken == Take, proven == Probed);
+            assert_eq!(undoing, Refuse);
         }
     }
 }

@@ -77,7 +77,7 @@ pub fn handle(
     version: i16,
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
-    let sent = cx.late().sent(cx.view, sender.id(), sender.profile.least_timeout());
+    let sent = cx.late().sent(cx.view, sender.id(), sender.profile.repeats_after_closure);
     let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
     let (rows, acls, created, altered) = Default::default();
     Box::new(Forwarded {

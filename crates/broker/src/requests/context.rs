@@ -25,7 +25,7 @@ use crate::coordinators::{
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::event::{Caller, ConnectionId, Proof, RequestId};
-use crate::late::table::{self, Action, Proven, Work};
+use crate::late::table::{self, Action, Proven};
 use crate::late::writes::Arrival;
 use crate::late::{Late, changes};
 use crate::outbox::Outbox;
@@ -349,13 +349,8 @@ impl Context<'_> {
 
     /// For a write of transactions v1 that has just come.
     pub fn arrival(&self, source: Source, profile: Profile) -> Arrival {
-        let Profile { closes_at_abort, renews_epoch_after_abort: renews_epoch, .. } = profile;
-        Arrival {
-            source: self.late().following(source),
-            closes_at_abort,
-            renews_epoch,
-            offsets: None,
-        }
+        let (source, closes_at_abort) = (self.late().following(source), profile.closes_at_abort);
+        Arrival { source, closes_at_abort, offsets: None }
     }
 
     /// Refuses a transaction's write if it may have been sent for an earlier transaction. It must
@@ -372,22 +367,8 @@ impl Context<'_> {
         let leading = self.replicas.replicas().leading(view.config.id, partition)?;
         let log = (Named { id, topic, partition }, leading);
         let conflict = self.coordinators.late_mut().conflict_of_write(view, log, arrival, write);
-        let action = table::look_up(Work::Producing, conflict, Proven::Opened, false);
+        let action = table::look_up(conflict, Proven::Opened);
         if action == Action::Take { Ok(()) } else { Err(MAY_BE_LATE) }
-    }
-
-    /// A transaction's offsets are stored, and their client is being told so.
-    pub fn note_offsets_answered(
-        &mut self,
-        log: PartitionId,
-        producer: ProducerId,
-        source: Source,
-    ) {
-        if let Some(partition) = self.view.cluster.partition(log)
-            && let Ok(leading) = self.replicas.replicas().leading(self.view.config.id, partition)
-        {
-            self.coordinators.late_mut().note_answer(leading, producer, source);
-        }
     }
 
     pub fn append_marker(&mut self, place: usize, partition: PartitionId, marker: Marker) {

@@ -13,7 +13,7 @@ use super::offset_commit;
 use crate::event::{ConnectionId, RequestId};
 use crate::late::Evidence;
 use crate::late::ledger::Subject;
-use crate::late::table::{Action, Conflict, Work};
+use crate::late::table::{Action, Conflict, Proven, look_up};
 
 /// What only a coordinator or the controller can find is judged again there.
 pub fn judge(
@@ -25,33 +25,38 @@ pub fn judge(
     use RequestBody::*;
     let (connection, now) = (id.connection, cx.view.now());
     if !matches!(body, Produce(_) | Fetch(_)) {
-        cx.late_mut().note_request(
-            connection,
-            (header.client_id.as_deref(), &sender.user.name),
-            now,
-        );
+        let client = (header.client_id.as_deref(), &sender.user.name, sender.profile.is_operator);
+        cx.late_mut().note_request(connection, client, now);
     }
     let may = |operation, group: &str| rights.check(operation, Resource::Group(group)).is_ok();
     let own = || cx.late().of(connection).expect("the connection is open");
-    // A deletion names its subject only loosely, so whatever has come before it may be newer.
-    let of_groups = |groups: &mut dyn Iterator<Item = &str>| {
-        let subjects = |it| [Subject::GroupDeletion(it), Subject::OffsetDeletion(it)];
-        let mut subjects = groups.filter(|it| may(Delete, it)).flat_map(subjects);
-        let is_repeated = subjects.any(|it| cx.late().was_repeated(own(), it));
-        if is_repeated { Conflict::Undoes } else { Conflict::Overtaken(now) }
+    // Its own client may have repeated it. One that repeats it unseen needs no benefit of the doubt.
+    let is_doubted = |deletion: Subject| {
+        cx.late().was_repeated(own(), deletion)
+            || sender.profile.repeats_after_closure && own().has_idled
     };
-    let (work, conflict) = match body {
-        Produce(it) => match of_first_batches(cx, connection, (sender, header.version), it) {
-            Some(conflict) => (Work::Producing, conflict),
-            None => return Action::Take,
-        },
-        InitProducerId(it) if it.transactional_id.is_some() => (Work::Producing, Conflict::None),
-        AddPartitionsToTxn(_) | AddOffsetsToTxn(_) | TxnOffsetCommit(_) | EndTxn(_) => {
-            (Work::Producing, Conflict::None)
+    // A deletion names its subject only loosely, so whatever has come before it may be newer.
+    let of_deletion = |undoes| if undoes { Conflict::Undoes } else { Conflict::Overtaken(now) };
+    let is_group_doubted = |it: &str| {
+        may(Delete, it)
+            && [Subject::GroupDeletion(it), Subject::OffsetDeletion(it)].into_iter().any(is_doubted)
+    };
+    let of_producer = |conflict| cx.late().decide(cx.view, id, false, conflict);
+    let conflict = match body {
+        Produce(it) => {
+            let conflict = of_first_batches(cx, connection, (sender, header.version), it);
+            return conflict.map_or(Action::Take, of_producer);
+        }
+        InitProducerId(it) if it.transactional_id.is_none() => return Action::Take,
+        InitProducerId(_)
+        | AddPartitionsToTxn(_)
+        | AddOffsetsToTxn(_)
+        | TxnOffsetCommit(_)
+        | EndTxn(_) => {
+            return of_producer(Conflict::None);
         }
         OffsetCommit(it) => {
-            let sender = (own(), sender.source);
-            (Work::Changing, offset_commit::conflict(cx, sender, rights, header.version, it))
+            offset_commit::conflict(cx, (own(), sender), rights, header.version, it)
         }
         // A static member's late first try has no member id, and would fence the one that followed it.
         JoinGroup(it) if may(Read, &it.group_id) => {
@@ -61,14 +66,9 @@ pub fn judge(
         ConsumerGroupHeartbeat(it) if may(Read, &it.group_id) => {
             return of_member(cx, connection, &it.group_id, &it.member_id);
         }
-        DeleteGroups(it) => {
-            (Work::Changing, of_groups(&mut it.groups_names.iter().map(|it| it.as_str())))
-        }
-        OffsetDelete(it) => (Work::Changing, of_groups(&mut [it.group_id.as_str()].into_iter())),
-        DeleteRecords(it) if has_repeated(cx, own(), rights, it) => {
-            (Work::Changing, Conflict::Undoes)
-        }
-        DeleteRecords(_) => (Work::Changing, Conflict::Overtaken(now)),
+        DeleteGroups(it) => of_deletion(it.groups_names.iter().any(|it| is_group_doubted(it))),
+        OffsetDelete(it) => of_deletion(is_group_doubted(&it.group_id)),
+        DeleteRecords(it) => of_deletion(open_ended(cx, own(), rights, it).any(is_doubted)),
         CreateTopics(_)
         | DeleteTopics(_)
         | CreatePartitions(_)
@@ -80,21 +80,18 @@ pub fn judge(
         | CreateAcls(_)
         | DeleteAcls(_)
         | AlterUserScramCredentials(_)
-        | AlterClientQuotas(_) => (Work::Changing, Conflict::None),
+        | AlterClientQuotas(_) => Conflict::None,
         _ => return Action::Take,
     };
-    // A write may yet be refused by a closure, which would crash KafkaJS behind a probe's byte.
-    let may_be_first = id.serial == 0 || work == Work::Changing;
-    cx.late().decide(cx.view, (connection, may_be_first), work, conflict)
+    cx.late().decide(cx.view, id, true, conflict)
 }
 
 fn of_member(cx: &mut Context, connection: ConnectionId, group: &str, member: &str) -> Action {
     if member.is_empty() {
         return Action::Take;
     }
-    let (view, member) = (cx.view, Subject::Membership(group, member));
-    let conflict = cx.late_mut().note_member(connection, member, view.now());
-    cx.late().decide(view, (connection, false), Work::Changing, conflict)
+    let (now, member) = (cx.view.now(), Subject::Membership(group, member));
+    look_up(cx.late_mut().note_member(connection, member, now), Proven::Opened)
 }
 
 /// A re-created topic takes a later sequence only once that is repeated. But sequence 0 is due there, even
@@ -122,22 +119,21 @@ fn of_first_batches(
     conflicts.max().or(is_transactional.then_some(Conflict::None))
 }
 
-/// Whether another connection has deleted there too, and it can take records that were written after that.
-fn has_repeated(
+/// The deletions that can take records which were written after they were sent.
+fn open_ended<'a>(
     cx: &Context,
     own: &Evidence,
     rights: &Rights,
-    request: &DeleteRecordsRequest,
-) -> bool {
-    request.topics.iter().any(|topic| {
-        let name = TopicRef::Name(topic.name.0.clone());
-        topic.partitions.iter().any(|it| {
-            let found = cx.view.find_for(rights, Delete, &name, it.partition_index);
-            found.is_ok_and(|found| {
-                it.offset == HIGH_WATERMARK || own.is_older_than_namesake(found.topic)
-            }) && cx
-                .late()
-                .was_repeated(own, Subject::RecordDeletion(&topic.name, it.partition_index))
-        })
+    request: &'a DeleteRecordsRequest,
+) -> impl Iterator<Item = Subject<'a>> {
+    let asked =
+        request.topics.iter().flat_map(|it| it.partitions.iter().map(|row| (&it.name.0, row)));
+    asked.filter_map(|(name, row)| {
+        let found = cx
+            .view
+            .find_for(rights, Delete, &TopicRef::Name(name.clone()), row.partition_index)
+            .ok()?;
+        (row.offset == HIGH_WATERMARK || own.is_older_than_namesake(found.topic))
+            .then_some(Subject::RecordDeletion(name, row.partition_index))
     })
 }

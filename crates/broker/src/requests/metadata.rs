@@ -148,7 +148,7 @@ impl Responder {
         });
         let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };
         let may_wait = self.awaited_partitions < MOST_AWAITED_PARTITIONS;
-        cx.sent = cx.late().sent(cx.view, sender.id(), Duration::ZERO);
+        cx.sent = cx.late().sent(cx.view, sender.id(), false);
         cx.change(may_wait.then_some(0), request, WAIT_FOR_CREATION);
         let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
         let partitions = existing.map(|topic| topic.partitions.len()).sum();

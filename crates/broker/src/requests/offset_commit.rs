@@ -152,7 +152,7 @@ pub fn handle(
 
 pub fn conflict(
     cx: &Context,
-    sender: (&Evidence, Source),
+    (own, sender): (&Evidence, &Connection),
     rights: &Rights,
     version: i16,
     request: &OffsetCommitRequest,
@@ -165,12 +165,16 @@ pub fn conflict(
     let groups =
         cx.groups_with(&request.group_id).zip(elected_at).filter(|_| !offsets.valid.is_empty());
     let commit = commit(request, version, offsets.valid);
+    let sender = (own, sender.source, sender.profile.is_operator);
     groups.map_or(Conflict::None, |it| cx.late().conflict_of_commit(cx.view, sender, &commit, it))
 }
 
 /// Makes a client send its commit again, to the same broker.
-pub fn refusal_if_late(request: OffsetCommitRequest) -> Response {
-    response(&request, |_, _| Err(ErrorCode::CoordinatorLoadInProgress))
+pub fn refusal_if_late(request: OffsetCommitRequest, profile: Profile) -> Response {
+    use ErrorCode::{CoordinatorLoadInProgress, NotCoordinator};
+    let code =
+        if profile.looks_coordinator_up { NotCoordinator } else { CoordinatorLoadInProgress };
+    response(&request, |_, _| Err(code))
 }
 
 fn response(
@@ -298,7 +302,7 @@ impl OffsetCommit {
         };
         if let (Some((log, producer, source)), Ok(()), 0) = (self.storing, self.stored, cx.waits())
         {
-            cx.note_offsets_answered(log, producer, source);
+            cx.late_mut().note_answer(log, producer, source);
         }
         cx.complete(self, Self::into_response)
     }

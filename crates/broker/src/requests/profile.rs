@@ -5,18 +5,19 @@
 //! A profile follows from the greeting and the request's version, never from the client id. It
 //! decides how a request is refused, and not whether. A client that gives no name is only guessed at, so
 //! it gets nothing but what any client must expect: a later answer, an error, a closed connection, or its
-//! records from the leader. Only [`Profile::counts_offset_commits`], [`Profile::least_timeout`] and
+//! records from the leader. Only [`Profile::counts_offset_commits`], [`Profile::is_operator`] and
 //! [`Profile::writes_one_at_a_time`] trust it.
-
-use std::time::Duration;
 
 use hawser_protocol::kafka::messages::ApiKey;
 
 use crate::event::Greeting;
 
-/// What a connection's ApiVersions requests have shown.
+/// What a connection's requests have shown.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Software(Library);
+pub struct Software {
+    library: Library,
+    has_asked_for_metadata: bool,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Library {
@@ -63,7 +64,12 @@ pub struct Profile {
     /// after that. Others would hide the error in a result, or repeat the change only after a closure.
     pub repeats_after_error: bool,
     /// Whether its client repeats a refused change unseen.
-    repeats_after_closure: bool,
+    pub repeats_after_closure: bool,
+    /// Its commits are an admin client's. librdkafka's consumers have a connection of their own for them, which asks for
+    /// no metadata.
+    pub is_operator: bool,
+    /// A commit that may be late gets NOT_COORDINATOR, after which librdkafka reconnects without its growing wait.
+    pub looks_coordinator_up: bool,
     /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
     /// while its producer is read from the archive, and is not refused for a re-created topic.
     pub writes_one_at_a_time: bool,
@@ -75,20 +81,14 @@ pub struct Profile {
     pub fails_doubtful_writes: bool,
 }
 
-impl Profile {
-    /// For how long its client is taken to wait for a change. One that would show its application a needless
-    /// refusal gets the benefit of the doubt.
-    pub fn least_timeout(self) -> Duration {
-        if self.repeats_after_closure { Duration::from_secs(2) } else { Duration::MAX }
-    }
-}
-
 impl Software {
     pub fn note(&mut self, Greeting { name, version, request_version }: &Greeting) {
         let is_librdkafka = name.contains("rdkafka") || name.starts_with("confluent-kafka");
-        self.0 = match name.as_str() {
-            "" if (self.0, *request_version) == (Library::Unnamed, 0) => Library::LikeAiokafka,
-            "" => self.0,
+        self.library = match name.as_str() {
+            "" if (self.library, *request_version) == (Library::Unnamed, 0) => {
+                Library::LikeAiokafka
+            }
+            "" => self.library,
             "kafka-python" => Library::KafkaPython3,
             "apache-kafka-java" | "kgo" => Library::Persistent,
             _ if !is_librdkafka => Library::Other,
@@ -97,10 +97,12 @@ impl Software {
         };
     }
 
-    pub fn profile(self, key: ApiKey, version: i16) -> Profile {
+    /// For the request that has just come.
+    pub fn profile(&mut self, key: ApiKey, version: i16) -> Profile {
+        self.has_asked_for_metadata |= key == ApiKey::Metadata;
         let is_commit = key == ApiKey::OffsetCommit;
         let none = Profile { repeats_after_error: is_commit, ..Profile::default() };
-        match self.0 {
+        match self.library {
             Library::Unnamed => {
                 let is_like_kafkajs = version_of_kafkajs(key) == Some(version);
                 Profile {
@@ -120,8 +122,10 @@ impl Software {
                 lists_departed_brokers: true,
                 calls_offsets_unstable: true,
                 abort_awaits_add: true,
-                renews_epoch_after_abort: self.0 == Library::Librdkafka,
-                repeats_after_error: false,
+                renews_epoch_after_abort: self.library == Library::Librdkafka,
+                is_operator: self.has_asked_for_metadata,
+                repeats_after_error: is_commit && !self.has_asked_for_metadata,
+                looks_coordinator_up: true,
                 ..none
             },
             Library::KafkaPython3 => Profile {

@@ -26,7 +26,7 @@ use super::wire::code_of;
 use super::wire::user_of;
 use crate::coordinators::{Origin, coordinating_partition};
 use crate::event::{ConnectionId, Effect};
-use crate::late::table::{self, Action, Conflict, Proven, Work};
+use crate::late::table::{self, Action, Conflict, Proven};
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -172,8 +172,8 @@ pub fn end(
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
     let source = cx.late().following(source);
     let is_v1_abort = (protocol, outcome) == (Protocol::V1, batch::Outcome::Abort);
-    if is_v1_abort {
-        cx.late_mut().note_transaction(source, None);
+    if is_v1_abort && let Ok(producer) = producer {
+        cx.late_mut().note_abort(producer.id, source);
     }
     let renews = is_v1_abort && profile.renews_epoch_after_abort;
     Transaction::new(source, version, Asked::End { renews }).call(
@@ -231,7 +231,7 @@ impl Transaction {
             let granted = outcome.granted();
             let conflict =
                 granted.map_or_else(|it| Conflict::named_by(it, cx.view.now()), |_| Conflict::None);
-            match table::look_up(Work::Producing, conflict, Proven::Opened, false) {
+            match table::look_up(conflict, Proven::Opened) {
                 Action::Take => {}
                 Action::Probe => {
                     cx.probe(0);
@@ -246,7 +246,7 @@ impl Transaction {
                 (granted, &self.asked)
                 && !self.source.is_probed
             {
-                cx.late_mut().note_transaction(self.source, Some(granted));
+                cx.late_mut().note_transaction(self.source, granted);
             }
             match (granted, &self.asked, self.hint.take()) {
                 (Ok(ended), Asked::End { .. }, _) => cx.hints().note_end(self.source, ended),

@@ -88,7 +88,7 @@ impl Transactions {
         let Some(row) = self.dormant.remove(&mut self.shared.memory_budget, id) else { return };
         context.workload.spend(PAGE_WORK);
         let since = row.since.map_or(self.sweep.loaded_at, Instant::new);
-        let late_calls = LateCalls::after_dormancy(since, row.ender);
+        let late_calls = LateCalls::after_load(since, row.ender);
         let (id, is_stale) = (row.id.clone(), row.losses < self.losses);
         let roused = Transaction::new(id.clone(), row.into_state(), late_calls);
         let roused = self.ids.entry(id).or_insert(roused);

@@ -61,7 +61,6 @@ pub struct Row {
     outcomes: Outcomes,
     retired: Vec<Retired>,
     last: Option<Outcome>,
-    has_repeated_no_end: bool,
     last_repeatable_end: Option<Ended>,
     last_abort: Option<Ended>,
     owner: Option<Name>,
@@ -71,7 +70,7 @@ hawser_format::schema! {
     fixed Row {
         id: Name, updated_at: Timestamp, producer: ProducerIdentity, former: Option<ProducerIdentity>,
         losses: u32, since: Option<u64>, timeout: Duration, serial: TransactionSerial,
-        outcomes: Outcomes, retired: Vec<Retired>, last: Option<Outcome>, has_repeated_no_end: bool,
+        outcomes: Outcomes, retired: Vec<Retired>, last: Option<Outcome>,
         last_repeatable_end: Option<Ended>, last_abort: Option<Ended>, owner: Option<Name>,
         ender: Option<u64>
     }
@@ -96,7 +95,6 @@ impl Row {
             retired,
             updated_at,
             owner,
-            has_repeated_no_end,
             last_repeatable_end,
             last_abort,
             earlier_truncations: _,
@@ -116,7 +114,6 @@ impl Row {
             outcomes,
             retired,
             last,
-            has_repeated_no_end,
             last_repeatable_end,
             last_abort,
             ender,
@@ -134,7 +131,6 @@ impl Row {
             retired: self.retired,
             updated_at: self.updated_at,
             owner: self.owner,
-            has_repeated_no_end: self.has_repeated_no_end,
             last_repeatable_end: self.last_repeatable_end,
             last_abort: self.last_abort,
             earlier_truncations: BTreeMap::new(),

@@ -12,7 +12,7 @@
 //!
 //! A new coordinator does not know which connection that was. On one that is older than its load, it
 //! takes an EndTxn only if that connection has brought a request of the open transaction, or is
-//! [past](Source::is_past) every EndTxn that the producer [may have repeated](State::has_repeated_no_end).
+//! [past](Source::is_past) every EndTxn that the producer [may have repeated](State::last_repeatable_end).
 //! Other calls can commit nothing, so a probe is enough for them.
 
 use hawser_model::{ClusterNow, Instant, ProducerIdentity, Timestamp};
@@ -65,8 +65,8 @@ pub struct LateCalls {
     /// `None` if the transactional id has had no other coordinator.
     loaded_at: Option<Instant>,
     last_end: Option<End>,
-    /// All that is left of `last_end` once the id has been dormant.
-    earlier_ender: Option<u64>,
+    /// The connection that brought it. That is all that is left of it once the id has been dormant.
+    pub ender: Option<u64>,
     /// The connection that has opened the latest transaction, and has brought all its calls since.
     opener: Option<u64>,
     /// The connection that has last added partitions.
@@ -82,7 +82,6 @@ pub struct LateCalls {
 struct End {
     producer: ProducerIdentity,
     at: Instant,
-    connection: u64,
     /// When an abort first came that may have overtaken its AddPartitionsToTxn.
     overtaken_at: Option<Instant>,
 }
@@ -93,17 +92,8 @@ impl LateCalls {
         Self { newest_start: source.map(|it| it.opened_at).unwrap_or_default(), ..Self::default() }
     }
 
-    pub fn after_load(now: Instant) -> Self {
-        Self { loaded_at: Some(now), ..Self::default() }
-    }
-
-    pub fn after_dormancy(since: Instant, earlier_ender: Option<u64>) -> Self {
-        Self { earlier_ender, ..Self::after_load(since) }
-    }
-
-    /// The connection that brought the last EndTxn.
-    pub fn ender(&self) -> Option<u64> {
-        self.last_end.as_ref().map(|it| it.connection).or(self.earlier_ender)
+    pub fn after_load(at: Instant, ender: Option<u64>) -> Self {
+        Self { loaded_at: Some(at), ender, ..Self::default() }
     }
 
     /// Whether an abort is known to be for a later transaction than the last that was committed.
@@ -125,10 +115,9 @@ impl LateCalls {
     ) -> Result<(), ErrorCode> {
         let (current, now) = (state.producer, time.instant);
         let follows_load = Some(source.opened_at) > self.loaded_at;
-        let follows = |end: &End| end.connection == source.connection || source.opened_at > end.at;
         let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
         let own = Some(source.connection);
-        let is_unknown = last_end.is_none() && !follows_load && self.earlier_ender != own;
+        let is_unknown = last_end.is_none() && !follows_load && self.ender != own;
         let is_past =
             |it: Ended| source.is_past(current, Ended { at: time.corrected(it.at), ..it }, time);
         match *call {
@@ -140,7 +129,7 @@ impl LateCalls {
             }
             Call::Add { producer, .. } | Call::End { producer, .. } if producer != current => {}
             Call::Add { .. } | Call::End { protocol: Protocol::V1, .. }
-                if last_end.is_some_and(|end| !follows(end)) =>
+                if last_end.is_some_and(|end| self.ender != own && source.opened_at <= end.at) =>
             {
                 return Err(MAY_BE_LATE);
             }
@@ -148,8 +137,7 @@ impl LateCalls {
                 if is_unknown
                     && self.adder != own
                     && source.follows != Some(state.granted())
-                    && !state.has_repeated_no_end
-                    && !state.last_repeatable_end.is_some_and(is_past) =>
+                    && state.last_repeatable_end.is_some_and(|it| !is_past(it)) =>
             {
                 return Err(MAY_BE_LATE);
             }
@@ -165,7 +153,6 @@ impl LateCalls {
             }
             Call::End { producer, outcome, protocol } => {
                 self.opener = own.filter(|_| self.opener == own);
-                state.has_repeated_no_end &= self.opener.is_some();
                 if (self.opener, protocol) == (None, Protocol::V1) {
                     state.last_repeatable_end =
                         Some(Ended { serial: state.serial, at: time.latest });
@@ -175,8 +162,8 @@ impl LateCalls {
                     if outcome == Outcome::Abort && self.awaits_add(state, source, now) {
                         return Err(ErrorCode::ConcurrentTransactions);
                     }
-                    let connection = source.connection;
-                    self.last_end = Some(End { producer, at: now, connection, overtaken_at: None });
+                    self.last_end = Some(End { producer, at: now, overtaken_at: None });
+                    self.ender = own;
                 }
             }
             _ => {}
@@ -192,7 +179,7 @@ impl LateCalls {
         source.abort_awaits_add
             && state.outcome() == Some(Outcome::Commit)
             && !self.has_begun
-            && end.connection != source.connection
+            && self.ender != Some(source.connection)
             && now - *end.overtaken_at.get_or_insert(now) < state.timeout
     }
 }

@@ -78,7 +78,7 @@ pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Rec
         retired: state.retired.clone(),
         since: state.unfinished().map(|(since, _)| since),
         outcomes: Some(state.outcomes.clone()),
-        has_repeated_no_end: state.has_repeated_no_end,
+        has_repeated_no_end: state.last_repeatable_end.is_none(),
         last_repeatable_end: state.last_repeatable_end,
         last_abort: state.last_abort,
     };
@@ -141,6 +141,10 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
     let (updated_at, since) =
         (record.stamp_of(updated_on), since.unwrap_or(record.stamp_of(start_date)));
     from.no_tags()?;
+    // Below feature level 5, any EndTxn so far may have been repeated.
+    let last_repeatable_end = last_repeatable_end
+        .or(Some(Ended { serial, at: updated_at }))
+        .filter(|_| !has_repeated_no_end);
     let marker = |outcome| Some(Marker { producer: marked_as?, serial, outcome });
     let phase = match status {
         0 => Phase::Idle { last: None },
@@ -159,7 +163,6 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
     });
     Some(State {
         outcomes,
-        has_repeated_no_end,
         last_repeatable_end,
         last_abort,
         producer,

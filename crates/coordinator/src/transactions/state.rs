@@ -80,12 +80,10 @@ pub struct State {
     /// The producer ids that losses have taken out of use, and the last whose epochs ran out. Oldest first.
     pub retired: Vec<Retired>,
     pub phase: Phase,
-    /// Whether each EndTxn of this epoch is known to have come on the connection that brought all of its
-    /// transaction's calls. Then no first try of one can be left on another.
-    pub has_repeated_no_end: bool,
-    /// The last EndTxn that came on another connection, if that is known.
+    /// The last EndTxn of this epoch that may have come on another connection than its transaction's other calls. Only
+    /// of such a one can a first try be left on its way.
     pub last_repeatable_end: Option<Ended>,
-    /// The last abort, if that is known. Only an aborted transaction can leave new records on their way.
+    /// The last abort of this epoch, if that is known. Only an aborted transaction can leave new records on their way.
     pub last_abort: Option<Ended>,
     /// The date on which the unfinished transaction began, as clients are told it.
     pub start_date: Timestamp,
@@ -142,7 +140,6 @@ impl State {
             retired: Vec::new(),
             start_date: Timestamp::default(),
             phase: Phase::Idle { last: None },
-            has_repeated_no_end: true,
             last_repeatable_end: None,
             last_abort: None,
             updated_at: context.now.latest,
@@ -238,7 +235,7 @@ impl State {
             Phase::Idle { .. } => {
                 if !already_bumped {
                     self.bump_epoch(context, former);
-                    self.has_repeated_no_end = true;
+                    (self.last_repeatable_end, self.last_abort) = (None, None);
                 }
                 self.timeout = timeout;
                 self.phase = Phase::Idle { last: None };

@@ -88,11 +88,11 @@ impl Transaction {
     }
 
     pub fn distrust_open_connections(&mut self, context: &Context) {
-        self.late_calls = LateCalls::after_load(context.now.instant);
+        self.late_calls = LateCalls::after_load(context.now.instant, None);
     }
 
     pub fn ender(&self) -> Option<u64> {
-        self.late_calls.ender()
+        self.late_calls.ender
     }
 
     pub fn into_state(self) -> State {

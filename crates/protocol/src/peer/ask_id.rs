@@ -18,7 +18,7 @@ pub struct AsOf {
     pub connection: Option<u64>,
     /// A hash of its user and client id.
     pub client: Option<u64>,
-    /// Its client is taken not to have timed out on it, since the connection was in use shortly before.
+    /// Its client is taken not to have timed out on it, since the connection has been in use ever since it was opened.
     pub is_busy: bool,
 }
 

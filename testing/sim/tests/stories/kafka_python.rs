@@ -126,6 +126,32 @@ fn kafka_python_2_goes_on_after_a_restart_of_its_coordinators_broker() {
     assert_eq!(producer.committed(&mut sim), Ok(73));
 }
 
+// The same bug. Its late twin is `nine_late_copies_of_an_end_on_one_open_connection_are_kept_out`.
+#[test]
+#[should_panic(expected = "the producer hangs on a closed connection")]
+fn kafka_python_2_commits_although_two_transactions_have_spanned_a_move() {
+    let (mut sim, mut producer) = Producer::new(DEFAULT_ID);
+    let (log, end) = (producer.truck.log, producer.truck.end_request(Commit));
+    let begin = |sim: &mut Sim, it: &mut Producer| {
+        assert_eq!(it.call(sim, TRANSACTION, &it.truck.add_offsets_request(), 1).error_code, 0);
+    };
+    let commit_at_next_coordinator = |sim: &mut Sim, it: &mut Producer| {
+        assert_eq!(
+            result(it.call(sim, TRANSACTION, &end, 1).error_code),
+            Err(ErrorCode::NotCoordinator)
+        );
+        it.look_up(sim, TRANSACTION);
+        assert_eq!(it.call(sim, TRANSACTION, &end, 1).error_code, 0);
+    };
+    begin(&mut sim, &mut producer);
+    lead_elsewhere(&mut sim, log, |sim| {
+        commit_at_next_coordinator(sim, &mut producer);
+        begin(sim, &mut producer);
+    });
+
+    commit_at_next_coordinator(&mut sim, &mut producer);
+}
+
 fn go_on_after_a_return(client_id: &'static str, topic: &'static str) {
     let (mut sim, mut producer) = Producer::new(client_id);
     producer.transact(&mut sim, 72, Commit);

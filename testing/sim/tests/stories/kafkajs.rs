@@ -384,19 +384,23 @@ fn a_new_coordinator_takes_an_end_that_follows_a_request_of_the_same_transaction
     }
 }
 
+/// A batch that can be no aborted transaction's shows that of its whole request.
 #[test]
 fn a_send_that_fails_in_one_partition_is_appended_in_no_other() {
-    let (mut sim, mut truck, kept) = after_an_empty_abort();
-    let (other, leader) = (sim.create_partition([A, B, C]), sim.leader(truck.scans).unwrap());
-    lead_at(&mut sim, other, leader);
-    let mut elsewhere = Truck { scans: other, ..truck };
-    elsewhere.begin(&mut sim);
-    let mut request = elsewhere.write_request(&sim, "timely");
-    request.topic_data.extend(without_key(&sim, &mut truck, "doubted").topic_data);
+    for (place, code) in [(0, ErrorCode::InvalidTxnState.code()), (1, 0)] {
+        let (mut sim, mut truck, kept) = after_an_empty_abort();
+        let (other, leader) = (sim.create_partition([A, B, C]), sim.leader(truck.scans).unwrap());
+        lead_at(&mut sim, other, leader);
+        let mut elsewhere = Truck { scans: other, ..truck };
+        elsewhere.begin(&mut sim);
+        let mut request = elsewhere.write_request(&sim, "timely");
+        let doubted = without_key(&sim, &mut truck, "doubted").topic_data.remove(0);
+        request.topic_data.insert(place, doubted);
 
-    let pending = sim.begin_on(&kept, &request, PRODUCE_VERSION);
+        let pending = sim.begin_on(&kept, &request, PRODUCE_VERSION);
 
-    let topics = sim.finish::<ProduceRequest>(&pending).unwrap().responses;
-    let codes = Vec::from_iter(topics.iter().map(|it| it.partition_responses[0].error_code));
-    assert_eq!(codes, [ErrorCode::InvalidTxnState.code(); 2]);
+        let topics = sim.finish::<ProduceRequest>(&pending).unwrap().responses;
+        let codes = Vec::from_iter(topics.iter().map(|it| it.partition_responses[0].error_code));
+        assert_eq!(codes, [code; 2]);
+    }
 }

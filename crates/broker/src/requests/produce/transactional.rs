@@ -75,20 +75,14 @@ impl Producers {
         // A retry sends records that have keys to the same partitions, so a closure does them no harm.
         let fails = request.profile.fails_doubtful_writes
             && request.batches.iter().any(|it| !it.0.keyless.is_empty());
-        let mut admission = cx.refuse_if_late(partition, *arrival, (stamp, serial));
-        // After an error its client takes back the sequences of all the batches, so all must fail or none.
-        let has_passed = |it: &Stage| {
-            matches!(it, Stage::Committing { .. } | Stage::Dating(_) | Stage::Done(Ok(_)))
-        };
-        for (other, stage) in request.batches.iter().take_while(|it| fails && !has_passed(&it.1)) {
-            if let (Ok(named), Some(stamp)) = (cx.view.find(&other.topic, other.index), other.stamp)
-                && matches!(stage, Stage::Joining(_) | Stage::Done(Err(_)))
-                && cx.refuse_if_late(named.id, *arrival, (stamp, serial)) == Err(MAY_BE_LATE)
-            {
-                admission = Err(MAY_BE_LATE);
-                break;
-            }
-        }
+        // After an error its client takes back the sequences of all the batches, so the first decides for the rest.
+        let decided = request.batches.iter().filter(|_| fails).find_map(|it| match &it.1 {
+            Stage::Committing { .. } | Stage::Dating(_) | Stage::Done(Ok(_)) => Some(Ok(())),
+            Stage::Done(Err(it)) if it.code == ErrorCode::InvalidTxnState => Some(Err(MAY_BE_LATE)),
+            _ => None,
+        });
+        let admission =
+            decided.unwrap_or_else(|| cx.refuse_if_late(partition, *arrival, (stamp, serial)));
         match admission {
             Err(MAY_BE_LATE) if request.profile.answers_before_closing => {
                 cx.sleep(place, CLOSING_PAUSE);
@@ -103,7 +97,7 @@ impl Producers {
         let stage = self.write(cx, place, origin, batch, None, request.timeout)?;
         if let (Stage::Committing { is_retry: false, .. }, Some(serial)) = (&stage, serial) {
             let producer = ProducerIdentity { id: stamp.id, epoch: stamp.epoch };
-            cx.late_mut().note_transaction(request.source, Some(Granted { producer, serial }));
+            cx.late_mut().note_transaction(request.source, Granted { producer, serial });
         }
         Ok(stage)
     }

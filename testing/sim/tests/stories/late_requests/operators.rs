@@ -1,6 +1,8 @@
 //! An admin client that repeats nothing has its timely change taken, however old its connection.
 
-use hawser_protocol::kafka::messages::{ConsumerGroupHeartbeatRequest, DeleteTopicsRequest};
+use hawser_protocol::kafka::messages::{
+    ConsumerGroupHeartbeatRequest, DeleteTopicsRequest, MetadataRequest,
+};
 use hawser_sim::clients::requests;
 
 use super::abandoned::{commit_as_reader, commit_on, create_anew};
@@ -46,6 +48,25 @@ fn a_new_coordinator_takes_a_rewind_of_what_is_older_than_the_connection() {
     lead_elsewhere(&mut sim, offsets, |_| {});
 
     assert_eq!(commit_on(&mut sim, &admin, scans, 7), Ok(()));
+}
+
+/// Both have its default client id, and the reader commits offsets without a leader epoch.
+#[test]
+fn librdkafkas_admin_client_moves_the_offset_of_a_reader_that_assigns_itself() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));
+    sim.request_on(&admin, &MetadataRequest::default(), 9).unwrap();
+
+    for target in [7, 200, 7] {
+        commit_on(&mut sim, &reader, scans, 100)
+            .or_else(|code| {
+                assert_eq!(code, ErrorCode::NotCoordinator);
+                sim.run_for(millis(100));
+                commit_on(&mut sim, &reader, scans, 100)
+            })
+            .unwrap();
+        assert_eq!(commit_on(&mut sim, &admin, scans, target), Ok(()));
+    }
 }
 
 #[test]

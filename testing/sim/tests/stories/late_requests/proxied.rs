@@ -1,13 +1,15 @@
 //! A proxy holds requests back and keeps their connection open, so every probe passes. None of the copies undoes a
 //! later change, and a client that still waits succeeds on its next connection.
 
+use std::time::Duration;
+
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
 use hawser_protocol::kafka::messages::{
-    DeleteGroupsRequest, DeleteTopicsRequest, IncrementalAlterConfigsRequest, MetadataRequest,
-    TopicName,
+    AlterConfigsRequest, DeleteGroupsRequest, DeleteTopicsRequest, IncrementalAlterConfigsRequest,
+    MetadataRequest, TopicName, alter_configs_request,
 };
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
@@ -81,6 +83,64 @@ fn a_client_that_sends_its_changes_to_any_broker_is_not_refused() {
         sim.run_for(seconds(30));
         assert_eq!(set(&mut sim, &pool[broker], scans, config), Ok(()));
     }
+}
+
+fn lower_and_restore_at_each_broker(pause: Duration) {
+    let (mut sim, scans, _) = three_replicas();
+    let pool = [A, B, C].map(|it| sim.open_with_id(it, "aiokafka", 0));
+    for (admin, config) in pool.iter().cycle().zip([BRIEF, WEEK].repeat(20)) {
+        sim.run_for(pause);
+        assert_eq!(set(&mut sim, admin, scans, config), Ok(()));
+    }
+}
+
+#[test]
+fn a_busy_client_lowers_and_restores_a_retention_at_any_broker() {
+    lower_and_restore_at_each_broker(millis(200));
+}
+
+// A known bug: journal/bugs/admin-client-must-repeat-a-change.md. Its late twin is in `a_late_config_undoes_no_later_value`.
+#[test]
+#[should_panic = "left: Err(NetworkException)"]
+fn a_client_that_has_been_idle_lowers_and_restores_a_retention_at_any_broker() {
+    lower_and_restore_at_each_broker(seconds(3));
+}
+
+#[test]
+fn a_request_that_was_held_back_with_it_does_not_make_a_late_retention_look_timely() {
+    let (mut sim, scans, _) = three_replicas();
+    let [proxied, other] = [A, B].map(|it| sim.open_as(it, "sarama"));
+    sim.run_for(seconds(3));
+    set(&mut sim, &other, scans, WEEK).unwrap();
+
+    sim.request_on(&proxied, &MetadataRequest::default(), 9).unwrap();
+
+    assert!(set(&mut sim, &proxied, scans, BRIEF).is_err());
+}
+
+#[test]
+fn a_late_retention_undoes_no_return_to_the_defaults() {
+    let (mut sim, scans, _) = three_replicas();
+    let [proxied, other] = [A, B].map(|it| sim.open_as(it, "sarama"));
+    sim.run_for(seconds(3));
+    let none = alter_configs_request::AlterConfigsResource::default().with_resource_type(2);
+    let none = vec![none.with_resource_name(sim.target(scans).topic.0)];
+    sim.request_on(&other, &AlterConfigsRequest::default().with_resources(none), 1).unwrap();
+
+    assert!(set(&mut sim, &proxied, scans, BRIEF).is_err());
+}
+
+#[test]
+fn a_late_config_undoes_no_later_one_that_changed_nothing() {
+    let (mut sim, scans, _) = three_replicas();
+    configure(&mut sim, A, scans, WEEK.0, WEEK.1);
+    sim.run_for(seconds(1));
+    let [proxied, other] = [(); 2].map(|()| sim.open(A));
+    set(&mut sim, &other, scans, WEEK).unwrap();
+
+    assert!(set(&mut sim, &proxied, scans, BRIEF).is_err());
+    sim.run_for(millis(100));
+    assert_eq!(set(&mut sim, &proxied, scans, BRIEF), Ok(()), "a new connection is refused too");
 }
 
 #[test]
@@ -182,6 +242,60 @@ fn no_copy_of_a_first_commit_or_of_a_groups_deletion_undoes_a_successor_that_has
     deliver_copies(&mut sim, &admin, |sim| _ = sim.request_on(&admin, &deletion, 2));
 
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(90));
+}
+
+/// The client gives it up, and does not repeat it. Returns whether it is made.
+fn is_abandoned_deletion_made(software: &'static str, of: &str) -> bool {
+    let (mut sim, mut scans, _, coordinator) = billing();
+    let proxied = [A, B, C].map(|it| (it, sim.open_as(it, software)));
+    let at = |node| &proxied.iter().find(|it| it.0 == node).unwrap().1;
+    sim.run_for(seconds(3));
+    match of {
+        "records" => {
+            scans = create_anew(&mut sim, scans);
+            let mut truck = sim.sender(scans);
+            sim.write(&truck.pack("later"));
+            let mut all = requests::delete_records(&sim.target(scans), Default::default());
+            all.topics[0].partitions[0].offset = -1;
+            _ = sim.request_on(at(sim.leader(scans).unwrap()), &all, 2);
+            sim.start_offset(scans) > 0
+        }
+        "group" => {
+            commit_offset(&mut sim, coordinator, scans, 90).unwrap();
+            let deletion = DeleteGroupsRequest::default().with_groups_names(vec![GROUP.into()]);
+            _ = sim.request_on(at(coordinator), &deletion, 2);
+            fetch_offset(&mut sim, coordinator, scans) != Ok(90)
+        }
+        _ => {
+            let (creator, name) = (sim.open(B), TopicName("new".into()));
+            create_on(&mut sim, &creator, &name);
+            let deletion = DeleteTopicsRequest::default().with_topic_names(vec![name.clone()]);
+            _ = sim.request_on(at(A), &deletion, 4);
+            sim.cluster().topic_named(&name).is_none()
+        }
+    }
+}
+
+#[test]
+fn no_deletion_that_java_or_franz_go_has_given_up_takes_what_came_later() {
+    for software in ["apache-kafka-java", "kgo"] {
+        let made = ["records", "group", "topic"].map(|it| is_abandoned_deletion_made(software, it));
+        assert_eq!(made, [false; 3]);
+    }
+}
+
+// A known bug: journal/bugs/late-change-looks-like-a-timely-one.md
+#[test]
+#[should_panic = "starts at 1 too soon"]
+fn a_deletion_of_all_records_that_librdkafka_has_given_up_spares_a_new_topic() {
+    assert!(!is_abandoned_deletion_made(LIBRDKAFKA, "records"), "later records are deleted");
+}
+
+// The same bug.
+#[test]
+#[should_panic = "later offsets are deleted"]
+fn a_groups_deletion_that_librdkafka_has_given_up_spares_later_offsets() {
+    assert!(!is_abandoned_deletion_made(LIBRDKAFKA, "group"), "later offsets are deleted");
 }
 
 #[test]
