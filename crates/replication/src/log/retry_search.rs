@@ -15,7 +15,7 @@ mod shortcut;
 use std::cmp::{Ordering, Reverse};
 use std::ops::Range;
 
-use hawser_model::{Offset, Sequence};
+use hawser_model::{Offset, Sequence, Timestamp};
 use hawser_protocol::batch::{BatchHeader, Stamp, Submitted};
 
 use self::shortcut::Shortcut;
@@ -42,6 +42,8 @@ pub struct RetrySearch {
     /// The producer's last header so far, whatever its stamp.
     latest: Option<BatchHeader>,
     batches_in_window: u64,
+    /// The earliest append time so far, of any producer's batch.
+    earliest: Option<Timestamp>,
     /// The producer's latest batch when the search began.
     began_after: Option<Offset>,
     shortcut: Option<Shortcut>,
@@ -64,6 +66,7 @@ impl Log {
             newest: None,
             latest: None,
             batches_in_window: 0,
+            earliest: None,
             began_after,
             shortcut: None,
         };
@@ -136,6 +139,7 @@ impl RetrySearch {
         };
         for header in headers {
             self.batches_in_window += 1;
+            self.earliest = self.earliest.into_iter().chain([header.appended_at]).min();
             if let Some(other) = header.contents.producer.filter(|it| it.id == self.stamp.id) {
                 self.latest = self.latest.filter(|it| it.base > header.base).or(Some(*header));
                 self.newest = is_no_later(other).then_some(*header).or(self.newest);
@@ -161,6 +165,11 @@ impl RetrySearch {
             Some(due) if due.is_after(sequence) => Verdict::SequenceUsed,
             Some(_) => Verdict::OutOfOrder,
         })
+    }
+
+    /// After a search that has found nothing: what has left the log was appended no later than this.
+    pub fn earliest_append(&self) -> Option<Timestamp> {
+        self.earliest
     }
 
     /// What the finished search has found.

@@ -18,6 +18,7 @@ use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
 use super::origin::Origin;
 use super::searches::Searches;
+use crate::clock::Clock;
 use crate::requests::context::Context;
 use crate::view::Named;
 
@@ -34,7 +35,7 @@ pub enum Found {
 /// Goes on from what memory has shown, until the batch is found or known not to be in the log. `search`
 /// is what an earlier call returned, and has been given the headers that it needed.
 pub fn look_up(
-    log: &Log,
+    (log, clock): (&Log, &Clock),
     named: Named,
     (batch, stamp): (&Submitted, Stamp),
     finding: Finding,
@@ -71,7 +72,7 @@ pub fn look_up(
             if let Some(range) = own.advance(log) {
                 return Ok(Break(Found::UnreadHeaders { range, search: own, may_be_new: true }));
             }
-            let verdict = judge_by_log(log, named, batch, &own)?;
+            let verdict = judge_by_log((log, clock), named, batch, &own)?;
             search = Some(own);
             (verdict, None)
         }
@@ -164,7 +165,7 @@ pub fn must_read_time(cx: &Context, origin: &Origin, replica_id: ReplicaId, base
 
 /// Settles a [`Finding::StateLost`], by a search that is over.
 fn judge_by_log(
-    log: &Log,
+    (log, clock): (&Log, &Clock),
     Named { topic, partition, .. }: Named,
     batch: &Submitted,
     search: &RetrySearch,
@@ -173,8 +174,11 @@ fn judge_by_log(
     let begins = stamp.sequence == Some(Sequence::ZERO);
     let is_compacted = topic.settings.cleanup.compact;
     let is_whole = log.earliest() == Offset::ZERO && !is_compacted;
-    // If a new producer's first batch were refused too, the partition would never take one again.
-    let may_be_new = log.is_index_lost(stamp.id) && stamp.epoch == ProducerEpoch::default();
+    // If a new producer's first batch were refused too, the partition would never take one again. But one whose
+    // timestamps are older than all that is left may have been here before.
+    let may_be_new = (log.is_index_lost(stamp.id) && stamp.epoch == ProducerEpoch::default())
+        && Some(batch.contents.max_timestamp)
+            > search.earliest_append().map(|it| clock.cluster_now().date_of(it));
     let verdict = match search.judge() {
         // No retry crosses a marker, and a producer is archived only after its transaction's marker.
         // Its coordinator has vouched for its epoch.
