@@ -373,6 +373,7 @@ impl Broker {
         };
         match next {
             Phase::Serving => self.shared.out.push(Effect::Ready),
+            Phase::Lingering { .. } => self.shared.view.is_leaving = true,
             Phase::Closing { .. } => self.replicas.close_disks(&mut self.shared.env()),
             Phase::Stopped => self.exit(Ok(())),
             _ => {}

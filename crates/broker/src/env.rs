@@ -36,6 +36,7 @@ impl Shared {
             clock: Clock::new(now),
             cluster: Cluster::default(),
             standing: Standing::InTouch,
+            is_leaving: false,
             agreed_since: None,
             restores_changed_at: None,
             unreachable: Vec::new(),

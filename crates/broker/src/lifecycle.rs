@@ -18,7 +18,7 @@ use crate::disks::Disks;
 const WAIT_FOR_DISKS: Duration = Duration::from_secs(2);
 const WAIT_FOR_HANDOVER: Duration = Duration::from_secs(2);
 /// How long the broker keeps serving after the handover, so that its last writes can commit under
-/// the new leaders, and clients can learn who those are.
+/// the new leaders, and clients can learn who those are. It takes no new batch meanwhile.
 const LINGER: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

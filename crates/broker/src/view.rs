@@ -17,6 +17,8 @@ pub struct View {
     /// The running brokers that do not answer this one's pings.
     pub unreachable: Vec<NodeId>,
     pub standing: Standing,
+    /// The broker is about to stop, so a write that it took now might be stored and never answered.
+    pub is_leaving: bool,
     /// While no controller answers: since this time on the monotonic clock, most brokers have said that
     /// they have no later metadata. So this one has every change that was acknowledged before it.
     pub agreed_since: Option<hawser_model::Instant>,

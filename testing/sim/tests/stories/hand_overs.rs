@@ -146,6 +146,23 @@ fn a_leader_that_moves_to_another_broker_leaves_no_write_in_doubt() {
 }
 
 #[test]
+fn a_stopping_leader_without_a_successor_leaves_no_write_in_doubt() {
+    let mut sim = Sim::with_brokers(2);
+    let scans = sim.create_partition([A]);
+    sim.stop(A);
+    let writes = Vec::from_iter((0..3000).map(|number| {
+        sim.run_for(millis(1) / 4);
+        sim.send(A, &Parcel::plain(scans, &number.to_string()))
+    }));
+
+    let acknowledged = writes.iter().filter(|it| sim.receipt(it).is_ok()).count() as u64;
+    sim.run_for(seconds(3));
+    sim.start(A);
+    let next = sim.write(&Parcel::plain(scans, "next"));
+    assert_eq!(next, acknowledged, "a write is stored, and its client will repeat it");
+}
+
+#[test]
 fn what_a_stopping_leader_appends_before_it_hears_of_its_successor_is_acknowledged() {
     let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("first"));

@@ -111,7 +111,7 @@ pub fn decide(
 
 /// Fails unless the leader can take new records.
 fn check_writable(cx: &Context, leading: Leading, batch: &Submitted) -> Result<(), ErrorCode> {
-    if leading.leader.is_cut_off() || leading.leader.is_winding_down() {
+    if leading.leader.is_cut_off() || leading.leader.is_winding_down() || cx.view.is_leaving {
         Err(ErrorCode::NotLeaderOrFollower)
     } else if !leading.leader.meets_min_isr() {
         Err(ErrorCode::NotEnoughReplicas)
