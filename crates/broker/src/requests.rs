@@ -154,7 +154,7 @@ impl Requests {
             Action::Refuse => {
                 let response = match request.body {
                     RequestBody::OffsetCommit(it) if sender.profile.repeats_after_error => {
-                        offset_commit::refusal_if_late(it, sender.profile)
+                        offset_commit::refusal_if_late(it)
                     }
                     RequestBody::DeleteRecords(it) if sender.profile.repeats_after_error => {
                         delete_records::refusal_if_late(&it)

@@ -4,7 +4,8 @@
 //! # Invariant
 //!
 //! A step back reverses any commit, and any commit reverses a *rewind*: a step back or a deletion. That
-//! undoes the change, unless the request is an operator's, whose own client cannot have made it.
+//! undoes the change, unless the request is an operator's, whose own client cannot have made it. Nor does a reader
+//! undo another program's rewind while its connection has been too busy for a timeout.
 //!
 //! Nothing here is stored. A new coordinator takes its election for a change of each offset that the client
 //! itself may have committed at another.
@@ -142,7 +143,8 @@ impl Late {
             let undoes = match subject {
                 Subject::OffsetsOfMember(..) => is_newer && (reverses || is_alike),
                 _ if is_member => false,
-                _ if is_reader => reverses && (is_newer || is_alike || rival.is_rewind),
+                _ if is_reader && rival.is_rewind => is_alike || own.has_idled,
+                _ if is_reader => reverses && (is_newer || is_alike),
                 _ => {
                     let is_open = self.of(ConnectionId(rival.connection)).is_some();
                     reverses && (is_alike || is_newer && is_open && !is_operator)

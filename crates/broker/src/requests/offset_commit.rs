@@ -170,11 +170,8 @@ pub fn conflict(
 }
 
 /// Makes a client send its commit again, to the same broker.
-pub fn refusal_if_late(request: OffsetCommitRequest, profile: Profile) -> Response {
-    use ErrorCode::{CoordinatorLoadInProgress, NotCoordinator};
-    let code =
-        if profile.looks_coordinator_up { NotCoordinator } else { CoordinatorLoadInProgress };
-    response(&request, |_, _| Err(code))
+pub fn refusal_if_late(request: OffsetCommitRequest) -> Response {
+    response(&request, |_, _| Err(ErrorCode::CoordinatorLoadInProgress))
 }
 
 fn response(

@@ -2,12 +2,13 @@
 //!
 //! # Invariant
 //!
-//! A profile follows from the greeting and the request's version, never from the client id. It
+//! A profile follows from the greeting and the requests, never from the client id. It
 //! decides how a request is refused, and not whether. A client that gives no name is only guessed at, so
 //! it gets nothing but what any client must expect: a later answer, an error, a closed connection, or its
 //! records from the leader. Only [`Profile::counts_offset_commits`], [`Profile::is_operator`] and
 //! [`Profile::writes_one_at_a_time`] trust it.
 
+use hawser_protocol::kafka::RequestBody;
 use hawser_protocol::kafka::messages::ApiKey;
 
 use crate::event::Greeting;
@@ -16,7 +17,7 @@ use crate::event::Greeting;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Software {
     library: Library,
-    has_asked_for_metadata: bool,
+    has_asked_for_brokers: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,11 +66,9 @@ pub struct Profile {
     pub repeats_after_error: bool,
     /// Whether its client repeats a refused change unseen.
     pub repeats_after_closure: bool,
-    /// Its commits are an admin client's. librdkafka's consumers have a connection of their own for them, which asks for
-    /// no metadata.
+    /// It is no consumer's: librdkafka asks for the brokers alone when it connects, but not on a consumer's own
+    /// connection to its coordinator.
     pub is_operator: bool,
-    /// A commit that may be late gets NOT_COORDINATOR, after which librdkafka reconnects without its growing wait.
-    pub looks_coordinator_up: bool,
     /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
     /// while its producer is read from the archive, and is not refused for a re-created topic.
     pub writes_one_at_a_time: bool,
@@ -97,9 +96,13 @@ impl Software {
         };
     }
 
-    /// For the request that has just come.
-    pub fn profile(&mut self, key: ApiKey, version: i16) -> Profile {
-        self.has_asked_for_metadata |= key == ApiKey::Metadata;
+    pub fn note_use(&mut self, request: &RequestBody) {
+        if let RequestBody::Metadata(it) = request {
+            self.has_asked_for_brokers |= it.topics.as_ref().is_some_and(Vec::is_empty);
+        }
+    }
+
+    pub fn profile(self, key: ApiKey, version: i16) -> Profile {
         let is_commit = key == ApiKey::OffsetCommit;
         let none = Profile { repeats_after_error: is_commit, ..Profile::default() };
         match self.library {
@@ -123,9 +126,8 @@ impl Software {
                 calls_offsets_unstable: true,
                 abort_awaits_add: true,
                 renews_epoch_after_abort: self.library == Library::Librdkafka,
-                is_operator: self.has_asked_for_metadata,
-                repeats_after_error: is_commit && !self.has_asked_for_metadata,
-                looks_coordinator_up: true,
+                is_operator: self.has_asked_for_brokers,
+                repeats_after_error: false,
                 ..none
             },
             Library::KafkaPython3 => Profile {

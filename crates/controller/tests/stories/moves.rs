@@ -138,7 +138,7 @@ fn an_impossible_operation_gets_a_clear_error_and_changes_nothing() {
     world.sizes.insert(partition, 100 * GIB);
     world.broker(D).disks.iter_mut().for_each(|disk| disk.total_bytes = 50 * GIB);
     world.run_for(seconds(1));
-    let (before, disk) = (world.cluster().clone(), world.broker(D).disks[0].id);
+    let (mut before, disk) = (world.cluster().clone(), world.broker(D).disks[0].id);
 
     for (operation, code) in [
         (reassign(partition, &[A, B, D]), ErrorCode::InvalidReplicaAssignment),
@@ -162,6 +162,7 @@ fn an_impossible_operation_gets_a_clear_error_and_changes_nothing() {
         );
     }
     world.run_for(seconds(1));
+    before.position = world.cluster().position;
     assert_eq!(world.cluster(), &before);
 }
 

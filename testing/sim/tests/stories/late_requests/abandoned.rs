@@ -250,9 +250,8 @@ fn two_instances_that_overlap_both_move_their_offset_forward() {
 fn a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated() {
     let (error, closure) =
         (Err(ErrorCode::CoordinatorLoadInProgress), Err(ErrorCode::NetworkException));
-    let lookup = Err(ErrorCode::NotCoordinator);
     let clients =
-        [(LIBRDKAFKA, lookup), ("sarama", error), ("kafka-python 3.0.12", closure), ("", error)];
+        [(LIBRDKAFKA, closure), ("sarama", error), ("kafka-python 3.0.12", closure), ("", error)];
     for (software, first) in clients.into_iter().flat_map(|it| [(it.0, Ok(())), it]) {
         let (mut sim, scans, _, coordinator) = billing();
         let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, software));

@@ -1,7 +1,7 @@
 //! An admin client that repeats nothing has its timely change taken, however old its connection.
 
 use hawser_protocol::kafka::messages::{
-    ConsumerGroupHeartbeatRequest, DeleteTopicsRequest, MetadataRequest,
+    ConsumerGroupHeartbeatRequest, DeleteGroupsRequest, DeleteTopicsRequest, MetadataRequest,
 };
 use hawser_sim::clients::requests;
 
@@ -55,18 +55,30 @@ fn a_new_coordinator_takes_a_rewind_of_what_is_older_than_the_connection() {
 fn librdkafkas_admin_client_moves_the_offset_of_a_reader_that_assigns_itself() {
     let (mut sim, scans, _, coordinator) = billing();
     let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));
-    sim.request_on(&admin, &MetadataRequest::default(), 9).unwrap();
+    let brokers = MetadataRequest::default().with_topics(Some(Vec::new()));
+    sim.request_on(&admin, &brokers, 9).unwrap();
 
     for target in [7, 200, 7] {
-        commit_on(&mut sim, &reader, scans, 100)
-            .or_else(|code| {
-                assert_eq!(code, ErrorCode::NotCoordinator);
-                sim.run_for(millis(100));
-                commit_on(&mut sim, &reader, scans, 100)
-            })
-            .unwrap();
+        assert_eq!(commit_on(&mut sim, &reader, scans, 100), Ok(()));
         assert_eq!(commit_on(&mut sim, &admin, scans, target), Ok(()));
     }
+}
+
+/// librdkafka 2.17 waits longer before each reconnection, up to 10 s.
+#[test]
+fn a_reader_commits_after_its_groups_deletion_unless_it_may_have_timed_out() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));
+    let deletion = DeleteGroupsRequest::default().with_groups_names(vec![GROUP.into()]);
+    commit_on(&mut sim, &reader, scans, 100).unwrap();
+
+    let commits = [millis(200), millis(200), seconds(3)].map(|pause| {
+        sim.run_for(pause);
+        assert_eq!(sim.request_on(&admin, &deletion, 2).unwrap().results[0].error_code, 0);
+        commit_on(&mut sim, &reader, scans, 100)
+    });
+
+    assert_eq!(commits, [Ok(()), Ok(()), Err(ErrorCode::NetworkException)]);
 }
 
 #[test]
