@@ -18,7 +18,8 @@ macro_rules! plays {
     ($($module:ident($client:ident): $($scenario:ident),*;)*) => {$(
         mod $module {
             plays!(@each $client: creates_and_deletes_one_topic_in_a_loop,
-                takes_turns_with_another_at_one_topic, rewinds_an_offset,
+                takes_turns_with_another_at_one_topic, deletes_anothers_topic_after_an_idle_spell,
+                rewinds_an_offset,
                 takes_turns_with_another_at_one_offset, transacts_in_a_re_created_topic
                 $(, $scenario)*);
         }
@@ -33,7 +34,7 @@ macro_rules! plays {
 
 plays! {
     java(Java): ;
-    confluent_kafka(ConfluentKafka): aborts_without_a_flush_in_a_re_created_topic;
+    confluent_kafka(ConfluentKafka): aborts_without_a_flush_in_a_re_created_topic, rewinds_its_own_reader;
     franz_go(FranzGo): ;
     sarama(Sarama): ;
     kafka_python(KafkaPython): ;
@@ -67,6 +68,34 @@ fn creates_and_deletes_one_topic_in_a_loop(client: Client) -> Result<()> {
 
 fn takes_turns_with_another_at_one_topic(client: Client) -> Result<()> {
     re_create(client, 2, 6)
+}
+
+/// Java and franz-go are refused that, and repeat it unseen.
+fn deletes_anothers_topic_after_an_idle_spell(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    let mut admin = client.administrator(&cluster, false)?;
+    admin.order("create first")?;
+    sleep(Duration::from_secs(3));
+    cluster.admin().create_topic(TOPIC, 1)?;
+    admin.order(&format!("delete {TOPIC}"))?;
+    admin.order(&format!("create {TOPIC}"))?;
+    admin.finish()?;
+    cluster.finish()
+}
+
+/// With an admin client and a consumer in one process, under one client id.
+fn rewinds_its_own_reader(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    cluster.admin().create_topic(TOPIC, 1)?;
+    cluster.admin().committed_offsets(GROUP)?;
+    let mut program = client.administrator(&cluster, false)?;
+    for (verb, offset) in [("commit", 90), ("set-offset", 10)].repeat(10) {
+        program.order(&format!("{verb} {TOPIC} {GROUP} {offset}"))?;
+        let stored = cluster.admin().committed_offsets(GROUP)?;
+        ensure!(stored == [offset], "{verb} {offset} has left {stored:?}");
+    }
+    program.finish()?;
+    cluster.finish()
 }
 
 fn set_offsets(client: Client, admins: usize) -> Result<()> {
