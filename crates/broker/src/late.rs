@@ -63,7 +63,7 @@ pub struct Evidence {
     probed: Option<Moment>,
     /// Its client has waited for the answer to an ApiVersions, so it sent nothing else before the accept.
     is_greeted: bool,
-    /// A hash of its user, its client id and its kind, which its client's other connections share.
+    /// A hash of its user and client id, which its client's other connections share.
     client: Option<u64>,
     /// When its last request came. Produce and Fetch do not count.
     heard_at: Instant,
@@ -169,7 +169,7 @@ impl Late {
 
     pub fn note_request(&mut self, id: ConnectionId, client: impl Hash, now: Instant) {
         self.note(id, |it| {
-            it.client = Some(hash(client));
+            it.client.get_or_insert_with(|| hash(client));
             it.has_idled |= now >= std::mem::replace(&mut it.heard_at, now) + LEAST_TIMEOUT;
             if it.silent_at.take().is_some_and(|at| now < at + RESENT_WITHIN) {
                 it.held_up_until = now + READ_WITHIN;

@@ -4,8 +4,7 @@
 //! # Invariant
 //!
 //! A step back reverses any commit, and any commit reverses a *rewind*: a step back or a deletion. That
-//! undoes the change, unless the request is an operator's, whose own client cannot have made it. Nor does a reader
-//! undo another program's rewind while its connection has been too busy for a timeout.
+//! undoes the change, unless the request is an operator's, whose own client cannot have made it.
 //!
 //! Nothing here is stored. A new coordinator takes its election for a change of each offset that the client
 //! itself may have committed at another.
@@ -96,12 +95,12 @@ impl Late {
     pub fn conflict_of_commit(
         &self,
         view: &View,
-        (own, source, is_operator): (&Evidence, Source, bool),
+        (own, source): (&Evidence, Source),
         commit @ &Commit { group, member, .. }: &Commit,
         (groups, elected_at): (&Groups, Option<Instant>),
     ) -> Conflict {
         let (is_member, time) = (!member.is_empty(), view.clock.cluster_now());
-        let is_reader = is_member || has_read(commit) || own.advanced_at.is_some() && !is_operator;
+        let is_reader = is_member || has_read(commit) || own.advanced_at.is_some();
         // sarama drops a member's commit that is refused, and its generation shields the other members.
         let since = if is_member { own.last_proof() } else { own.opened };
         let elected_at = elected_at.filter(|&at| at >= since.at);
@@ -143,11 +142,10 @@ impl Late {
             let undoes = match subject {
                 Subject::OffsetsOfMember(..) => is_newer && (reverses || is_alike),
                 _ if is_member => false,
-                _ if is_reader && rival.is_rewind => is_alike || own.has_idled,
-                _ if is_reader => reverses && (is_newer || is_alike),
+                _ if is_reader => reverses && (is_newer || is_alike || rival.is_rewind),
                 _ => {
                     let is_open = self.of(ConnectionId(rival.connection)).is_some();
-                    reverses && (is_alike || is_newer && is_open && !is_operator)
+                    reverses && (is_alike || is_newer && is_open)
                 }
             };
             match (undoes, reverses || is_newer) {

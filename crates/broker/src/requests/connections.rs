@@ -101,7 +101,6 @@ impl Connections {
 
     pub fn note_use(&mut self, id: ConnectionId, request: &Request) {
         if let Some(it) = self.open.get_mut(&id) {
-            it.software.note_use(&request.body);
             it.profile = it.software.profile(request.header.key, request.header.version);
         }
     }

@@ -25,7 +25,7 @@ pub fn judge(
     use RequestBody::*;
     let (connection, now) = (id.connection, cx.view.now());
     if !matches!(body, Produce(_) | Fetch(_)) {
-        let client = (header.client_id.as_deref(), &sender.user.name, sender.profile.is_operator);
+        let client = (header.client_id.as_deref(), &sender.user.name);
         cx.late_mut().note_request(connection, client, now);
     }
     let may = |operation, group: &str| rights.check(operation, Resource::Group(group)).is_ok();
@@ -35,8 +35,7 @@ pub fn judge(
         cx.late().was_repeated(own(), deletion)
             || sender.profile.repeats_after_closure && own().has_idled
     };
-    // A deletion names its subject only loosely, so whatever has come before it may be newer.
-    let of_deletion = |undoes| if undoes { Conflict::Undoes } else { Conflict::Overtaken(now) };
+    let undoing_if = |undoes| if undoes { Conflict::Undoes } else { Conflict::Overtaken(now) };
     let is_group_doubted = |it: &str| {
         may(Delete, it)
             && [Subject::GroupDeletion(it), Subject::OffsetDeletion(it)].into_iter().any(is_doubted)
@@ -56,7 +55,12 @@ pub fn judge(
             return of_producer(Conflict::None);
         }
         OffsetCommit(it) => {
-            offset_commit::conflict(cx, (own(), sender), rights, header.version, it)
+            // librdkafka's admin client looks just like its consumer, and shows a refusal.
+            let is_spared =
+                !(sender.profile.repeats_after_error || own().has_idled) && it.member_id.is_empty();
+            let conflict =
+                offset_commit::conflict(cx, (own(), sender.source), rights, header.version, it);
+            conflict.min(undoing_if(!is_spared))
         }
         // A static member's late first try has no member id, and would fence the one that followed it.
         JoinGroup(it) if may(Read, &it.group_id) => {
@@ -66,9 +70,10 @@ pub fn judge(
         ConsumerGroupHeartbeat(it) if may(Read, &it.group_id) => {
             return of_member(cx, connection, &it.group_id, &it.member_id);
         }
-        DeleteGroups(it) => of_deletion(it.groups_names.iter().any(|it| is_group_doubted(it))),
-        OffsetDelete(it) => of_deletion(is_group_doubted(&it.group_id)),
-        DeleteRecords(it) => of_deletion(open_ended(cx, own(), rights, it).any(is_doubted)),
+        // A deletion names its subject only loosely, so whatever has come before it may be newer.
+        DeleteGroups(it) => undoing_if(it.groups_names.iter().any(|it| is_group_doubted(it))),
+        OffsetDelete(it) => undoing_if(is_group_doubted(&it.group_id)),
+        DeleteRecords(it) => undoing_if(open_ended(cx, own(), rights, it).any(is_doubted)),
         CreateTopics(_)
         | DeleteTopics(_)
         | CreatePartitions(_)

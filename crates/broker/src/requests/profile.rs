@@ -2,23 +2,19 @@
 //!
 //! # Invariant
 //!
-//! A profile follows from the greeting and the requests, never from the client id. It
+//! A profile follows from the greeting and the request's version, never from the client id. It
 //! decides how a request is refused, and not whether. A client that gives no name is only guessed at, so
 //! it gets nothing but what any client must expect: a later answer, an error, a closed connection, or its
-//! records from the leader. Only [`Profile::counts_offset_commits`], [`Profile::is_operator`] and
-//! [`Profile::writes_one_at_a_time`] trust it.
+//! records from the leader. Only [`Profile::counts_offset_commits`] and [`Profile::writes_one_at_a_time`]
+//! trust it. A client that would show a refusal gets the benefit of the doubt while it cannot have timed out.
 
-use hawser_protocol::kafka::RequestBody;
 use hawser_protocol::kafka::messages::ApiKey;
 
 use crate::event::Greeting;
 
-/// What a connection's requests have shown.
+/// What a connection's ApiVersions requests have shown.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Software {
-    library: Library,
-    has_asked_for_brokers: bool,
-}
+pub struct Software(Library);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Library {
@@ -64,11 +60,8 @@ pub struct Profile {
     /// A change that may be late gets an error before its connection is closed, since the client repeats it
     /// after that. Others would hide the error in a result, or repeat the change only after a closure.
     pub repeats_after_error: bool,
-    /// Whether its client repeats a refused change unseen.
+    /// Its client repeats a refused change unseen, so it needs no benefit of the doubt.
     pub repeats_after_closure: bool,
-    /// It is no consumer's: librdkafka asks for the brokers alone when it connects, but not on a consumer's own
-    /// connection to its coordinator.
-    pub is_operator: bool,
     /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
     /// while its producer is read from the archive, and is not refused for a re-created topic.
     pub writes_one_at_a_time: bool,
@@ -83,11 +76,9 @@ pub struct Profile {
 impl Software {
     pub fn note(&mut self, Greeting { name, version, request_version }: &Greeting) {
         let is_librdkafka = name.contains("rdkafka") || name.starts_with("confluent-kafka");
-        self.library = match name.as_str() {
-            "" if (self.library, *request_version) == (Library::Unnamed, 0) => {
-                Library::LikeAiokafka
-            }
-            "" => self.library,
+        self.0 = match name.as_str() {
+            "" if (self.0, *request_version) == (Library::Unnamed, 0) => Library::LikeAiokafka,
+            "" => self.0,
             "kafka-python" => Library::KafkaPython3,
             "apache-kafka-java" | "kgo" => Library::Persistent,
             _ if !is_librdkafka => Library::Other,
@@ -96,16 +87,10 @@ impl Software {
         };
     }
 
-    pub fn note_use(&mut self, request: &RequestBody) {
-        if let RequestBody::Metadata(it) = request {
-            self.has_asked_for_brokers |= it.topics.as_ref().is_some_and(Vec::is_empty);
-        }
-    }
-
     pub fn profile(self, key: ApiKey, version: i16) -> Profile {
         let is_commit = key == ApiKey::OffsetCommit;
         let none = Profile { repeats_after_error: is_commit, ..Profile::default() };
-        match self.library {
+        match self.0 {
             Library::Unnamed => {
                 let is_like_kafkajs = version_of_kafkajs(key) == Some(version);
                 Profile {
@@ -125,8 +110,7 @@ impl Software {
                 lists_departed_brokers: true,
                 calls_offsets_unstable: true,
                 abort_awaits_add: true,
-                renews_epoch_after_abort: self.library == Library::Librdkafka,
-                is_operator: self.has_asked_for_brokers,
+                renews_epoch_after_abort: self.0 == Library::Librdkafka,
                 repeats_after_error: false,
                 ..none
             },

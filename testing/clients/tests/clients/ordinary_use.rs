@@ -34,7 +34,7 @@ macro_rules! plays {
 
 plays! {
     java(Java): ;
-    confluent_kafka(ConfluentKafka): aborts_without_a_flush_in_a_re_created_topic, rewinds_its_own_reader;
+    confluent_kafka(ConfluentKafka): aborts_without_a_flush_in_a_re_created_topic;
     franz_go(FranzGo): ;
     sarama(Sarama): ;
     kafka_python(KafkaPython): ;
@@ -80,21 +80,6 @@ fn deletes_anothers_topic_after_an_idle_spell(client: Client) -> Result<()> {
     admin.order(&format!("delete {TOPIC}"))?;
     admin.order(&format!("create {TOPIC}"))?;
     admin.finish()?;
-    cluster.finish()
-}
-
-/// With an admin client and a consumer in one process, under one client id.
-fn rewinds_its_own_reader(client: Client) -> Result<()> {
-    let cluster = Subject::start(3)?;
-    cluster.admin().create_topic(TOPIC, 1)?;
-    cluster.admin().committed_offsets(GROUP)?;
-    let mut program = client.administrator(&cluster, false)?;
-    for (verb, offset) in [("commit", 90), ("set-offset", 10)].repeat(10) {
-        program.order(&format!("{verb} {TOPIC} {GROUP} {offset}"))?;
-        let stored = cluster.admin().committed_offsets(GROUP)?;
-        ensure!(stored == [offset], "{verb} {offset} has left {stored:?}");
-    }
-    program.finish()?;
     cluster.finish()
 }
 

@@ -1,7 +1,7 @@
 //! An admin client that repeats nothing has its timely change taken, however old its connection.
 
 use hawser_protocol::kafka::messages::{
-    ConsumerGroupHeartbeatRequest, DeleteGroupsRequest, DeleteTopicsRequest, MetadataRequest,
+    ConsumerGroupHeartbeatRequest, DeleteGroupsRequest, DeleteTopicsRequest,
 };
 use hawser_sim::clients::requests;
 
@@ -55,13 +55,23 @@ fn a_new_coordinator_takes_a_rewind_of_what_is_older_than_the_connection() {
 fn librdkafkas_admin_client_moves_the_offset_of_a_reader_that_assigns_itself() {
     let (mut sim, scans, _, coordinator) = billing();
     let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));
-    let brokers = MetadataRequest::default().with_topics(Some(Vec::new()));
-    sim.request_on(&admin, &brokers, 9).unwrap();
 
     for target in [7, 200, 7] {
         assert_eq!(commit_on(&mut sim, &reader, scans, 100), Ok(()));
         assert_eq!(commit_on(&mut sim, &admin, scans, target), Ok(()));
     }
+}
+
+// A known bug: journal/bugs/admin-client-must-repeat-a-change.md
+#[test]
+#[should_panic = "left: Err(NetworkException)"]
+fn librdkafkas_admin_client_does_so_after_an_idle_spell_too() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));
+    sim.run_for(seconds(3));
+    commit_on(&mut sim, &reader, scans, 100).unwrap();
+
+    assert_eq!(commit_on(&mut sim, &admin, scans, 7), Ok(()));
 }
 
 /// librdkafka 2.17 waits longer before each reconnection, up to 10 s.
