@@ -92,6 +92,7 @@ pub struct Ticket {
     demand: Demand,
     since: Mark,
     stage: Stage,
+    was_held: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -217,6 +218,7 @@ impl Ticket {
     pub fn answered(&self, account: &mut Account, now: Instant) {
         if self.demand.lane == Lane::Write && !self.is_claim() {
             account.answered(now - self.since.time);
+            account.is_held &= !self.was_held;
         }
     }
 
@@ -289,6 +291,7 @@ impl<W> Admission<W> {
 
     /// Queues a request that [`Self::try_admit`] has refused.
     pub fn wait(&mut self, demand: Demand, account: &mut Account, waiter: W) -> Place {
+        account.is_held |= demand.lane == Lane::Write;
         let turns = &mut self.waiting[demand.lane as usize];
         Place(demand.lane, turns.push((demand, waiter), demand.bytes, account))
     }
@@ -313,7 +316,7 @@ impl<W> Admission<W> {
             self.fits(demand, now).then_some((lane, number))
         })?;
         let (demand, waiter) = self.waiting[lane].serve(number);
-        Some((waiter, self.admit(demand, now)))
+        Some((waiter, Ticket { was_held: true, ..self.admit(demand, now) }))
     }
 
     /// Ends the claim of a write that has now arrived, and queues the write. If claims are taking
@@ -381,7 +384,7 @@ impl<W> Admission<W> {
 
     /// Takes a ticket back, because its request has been answered or will never reach the broker.
     pub fn finish(&mut self, ticket: Ticket, now: Instant) {
-        let Some(Ticket { demand, since, stage }) = self.bypass.finish(ticket) else { return };
+        let Some(Ticket { demand, since, stage, .. }) = self.bypass.finish(ticket) else { return };
         match stage {
             Stage::Arriving(number) => return self.claims.end(number),
             _ if demand.lane == Lane::Write => self.window.answered(demand.cost(), since, now),
@@ -457,7 +460,7 @@ impl<W> Admission<W> {
             }
             Stage::Admitted
         };
-        Ticket { demand, since: self.window.mark(now), stage }
+        Ticket { demand, since: self.window.mark(now), stage, was_held: false }
     }
 }
 

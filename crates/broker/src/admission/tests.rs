@@ -245,6 +245,24 @@ fn writes_that_are_stuck_do_not_narrow_the_window_and_it_widens_again_after_they
 }
 
 #[test]
+fn a_connection_that_has_had_to_queue_passes_nobody_until_that_write_is_answered() {
+    let (mut queue, now) = (Admission::new(4 * MIB as u64, QUEUE_TIME), Instant::default());
+    let account = &mut Account::default();
+    let answer = |queue: &mut Admission<()>, ticket: Ticket, account: &mut Account| {
+        ticket.answered(account, now);
+        queue.finish(ticket, now);
+        queue.end_step(Duration::ZERO, clocks(now));
+        queue.bypass().is_prompt(account, now)
+    };
+    let first = queue.try_admit(write(3 * MIB), account, now).unwrap();
+    queue.wait(write(3 * MIB), account, ());
+
+    assert!(!answer(&mut queue, first, account));
+    let ((), second) = queue.admit_next(now).unwrap();
+    assert!(answer(&mut queue, second, account));
+}
+
+#[test]
 fn a_request_that_gives_up_holds_nobody_up() {
     let (mut queue, now) = (Admission::new(MIB as u64, QUEUE_TIME), Instant::default());
     let _inside = queue.try_admit(write(3 * MIB / 4), &mut Account::default(), now).unwrap();
