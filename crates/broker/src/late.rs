@@ -41,7 +41,7 @@ use crate::waiter::Sent;
 const ACCEPTED_WITHIN: Duration = Duration::from_millis(200);
 const READ_WITHIN: Duration = Duration::from_secs(4);
 
-/// No client is taken to time out sooner.
+/// No client is taken to time out sooner. One that is killed gives its requests up at once, though.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long after a cut TCP may wait before it sends a request again.

@@ -35,7 +35,8 @@ pub fn judge(
         cx.late().was_repeated(own(), deletion)
             || sender.profile.repeats_after_closure && own().has_idled
     };
-    let undoing_if = |undoes| if undoes { Conflict::Undoes } else { Conflict::Overtaken(now) };
+    // A deletion names its subject only loosely, so whatever has come before it may be newer.
+    let of_deletion = |undoes| if undoes { Conflict::Undoes } else { Conflict::Overtaken(now) };
     let is_group_doubted = |it: &str| {
         may(Delete, it)
             && [Subject::GroupDeletion(it), Subject::OffsetDeletion(it)].into_iter().any(is_doubted)
@@ -55,12 +56,7 @@ pub fn judge(
             return of_producer(Conflict::None);
         }
         OffsetCommit(it) => {
-            // librdkafka's admin client looks just like its consumer, and shows a refusal.
-            let is_spared =
-                !(sender.profile.repeats_after_error || own().has_idled) && it.member_id.is_empty();
-            let conflict =
-                offset_commit::conflict(cx, (own(), sender.source), rights, header.version, it);
-            conflict.min(undoing_if(!is_spared))
+            offset_commit::conflict(cx, (own(), sender), rights, header.version, it)
         }
         // A static member's late first try has no member id, and would fence the one that followed it.
         JoinGroup(it) if may(Read, &it.group_id) => {
@@ -70,10 +66,9 @@ pub fn judge(
         ConsumerGroupHeartbeat(it) if may(Read, &it.group_id) => {
             return of_member(cx, connection, &it.group_id, &it.member_id);
         }
-        // A deletion names its subject only loosely, so whatever has come before it may be newer.
-        DeleteGroups(it) => undoing_if(it.groups_names.iter().any(|it| is_group_doubted(it))),
-        OffsetDelete(it) => undoing_if(is_group_doubted(&it.group_id)),
-        DeleteRecords(it) => undoing_if(open_ended(cx, own(), rights, it).any(is_doubted)),
+        DeleteGroups(it) => of_deletion(it.groups_names.iter().any(|it| is_group_doubted(it))),
+        OffsetDelete(it) => of_deletion(is_group_doubted(&it.group_id)),
+        DeleteRecords(it) => of_deletion(open_ended(cx, own(), rights, it).any(is_doubted)),
         CreateTopics(_)
         | DeleteTopics(_)
         | CreatePartitions(_)

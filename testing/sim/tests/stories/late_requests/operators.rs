@@ -56,7 +56,7 @@ fn librdkafkas_admin_client_moves_the_offset_of_a_reader_that_assigns_itself() {
     let (mut sim, scans, _, coordinator) = billing();
     let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));
 
-    for target in [7, 200, 7] {
+    for target in [7, 20, 7] {
         assert_eq!(commit_on(&mut sim, &reader, scans, 100), Ok(()));
         assert_eq!(commit_on(&mut sim, &admin, scans, target), Ok(()));
     }

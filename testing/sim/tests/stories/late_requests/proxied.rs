@@ -298,6 +298,33 @@ fn a_groups_deletion_that_librdkafka_has_given_up_spares_later_offsets() {
     assert!(!is_abandoned_deletion_made(LIBRDKAFKA, "group"), "later offsets are deleted");
 }
 
+/// It is killed, and so gives its commit up without any timeout. Returns the group's offset.
+fn commit_behind_a_successor(has_committed: bool, leader_epoch: i32) -> i64 {
+    let (mut sim, scans, _, coordinator) = billing();
+    let [proxied, successor] = [(); 2].map(|()| sim.open_as(coordinator, LIBRDKAFKA));
+    let mut commit = |on, offset| {
+        let mut request = requests::offset_commit(&GROUP, &sim.target(scans), offset);
+        request.topics[0].partitions[0].committed_leader_epoch = leader_epoch;
+        _ = sim.request_on(on, &request, 9);
+    };
+    has_committed.then(|| commit(&proxied, 5));
+    commit(&successor, 90);
+    commit(&proxied, 10);
+    fetch_offset(&mut sim, coordinator, scans).unwrap()
+}
+
+#[test]
+fn a_reader_that_was_killed_a_moment_ago_sets_no_offset_back() {
+    assert_eq!([commit_behind_a_successor(false, 0), commit_behind_a_successor(true, -1)], [90; 2]);
+}
+
+// A known bug: journal/bugs/late-change-looks-like-a-timely-one.md. librdkafka's admin client sends the same.
+#[test]
+#[should_panic = "left: 10"]
+fn nor_does_its_first_commit_without_a_leader_epoch() {
+    assert_eq!(commit_behind_a_successor(false, -1), 90);
+}
+
 #[test]
 fn no_copy_of_a_first_commit_undoes_its_own_clients_on_an_older_connection() {
     let (mut sim, scans, _, coordinator) = billing();
