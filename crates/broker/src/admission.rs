@@ -92,7 +92,6 @@ pub struct Ticket {
     demand: Demand,
     since: Mark,
     stage: Stage,
-    was_held: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -218,7 +217,6 @@ impl Ticket {
     pub fn answered(&self, account: &mut Account, now: Instant) {
         if self.demand.lane == Lane::Write && !self.is_claim() {
             account.answered(now - self.since.time);
-            account.is_held &= !self.was_held;
         }
     }
 
@@ -291,7 +289,6 @@ impl<W> Admission<W> {
 
     /// Queues a request that [`Self::try_admit`] has refused.
     pub fn wait(&mut self, demand: Demand, account: &mut Account, waiter: W) -> Place {
-        account.is_held |= demand.lane == Lane::Write;
         let turns = &mut self.waiting[demand.lane as usize];
         Place(demand.lane, turns.push((demand, waiter), demand.bytes, account))
     }
@@ -316,7 +313,7 @@ impl<W> Admission<W> {
             self.fits(demand, now).then_some((lane, number))
         })?;
         let (demand, waiter) = self.waiting[lane].serve(number);
-        Some((waiter, Ticket { was_held: true, ..self.admit(demand, now) }))
+        Some((waiter, self.admit(demand, now)))
     }
 
     /// Ends the claim of a write that has now arrived, and queues the write. If claims are taking
@@ -384,7 +381,7 @@ impl<W> Admission<W> {
 
     /// Takes a ticket back, because its request has been answered or will never reach the broker.
     pub fn finish(&mut self, ticket: Ticket, now: Instant) {
-        let Some(Ticket { demand, since, stage, .. }) = self.bypass.finish(ticket) else { return };
+        let Some(Ticket { demand, since, stage }) = self.bypass.finish(ticket) else { return };
         match stage {
             Stage::Arriving(number) => return self.claims.end(number),
             _ if demand.lane == Lane::Write => self.window.answered(demand.cost(), since, now),
@@ -407,7 +404,7 @@ impl<W> Admission<W> {
         self.window.end_step(self.passed_bytes - before, writes_wait, clocks);
         // The last quarter is out of reach of the writers of a disk that has just turned slow.
         let room = (self.memory_bytes * 5 / 4).saturating_sub(self.taken[Lane::Write as usize]);
-        self.bypass.limit(room, self.window.prompt_time(writes_wait));
+        self.bypass.limit(room, self.window.prompt_time(writes_wait, now));
         self.claims.lapse(now);
         for lane in [Lane::AdminRead, Lane::AdminChange].map(|lane| lane as usize) {
             if self.taken[lane] > 0 {
@@ -454,13 +451,15 @@ impl<W> Admission<W> {
             Stage::Arriving(self.claims.make(demand.cost(), now))
         } else {
             self.taken[demand.lane as usize] += demand.cost();
-            if demand.lane != Lane::Write {
+            if demand.lane == Lane::Write {
+                self.window.admitted(now);
+            } else {
                 self.step.admitted_bytes += demand.step_bytes();
                 self.step.last_lane = demand.lane as usize;
             }
             Stage::Admitted
         };
-        Ticket { demand, since: self.window.mark(now), stage, was_held: false }
+        Ticket { demand, since: self.window.mark(now), stage }
     }
 }
 

@@ -55,7 +55,7 @@ impl Bypass {
 
     pub(super) fn enter(&self, demand: Demand, now: Instant) -> Ticket {
         self.entered_bytes.fetch_add(demand.cost(), Relaxed);
-        Ticket { demand, since: Mark::at(now), stage: Stage::Passed, was_held: false }
+        Ticket { demand, since: Mark::at(now), stage: Stage::Passed }
     }
 
     pub(super) fn taken_bytes(&self) -> u64 {

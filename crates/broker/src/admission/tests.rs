@@ -245,21 +245,17 @@ fn writes_that_are_stuck_do_not_narrow_the_window_and_it_widens_again_after_they
 }
 
 #[test]
-fn a_connection_that_has_had_to_queue_passes_nobody_until_that_write_is_answered() {
-    let (mut queue, now) = (Admission::new(4 * MIB as u64, QUEUE_TIME), Instant::default());
-    let account = &mut Account::default();
-    let answer = |queue: &mut Admission<()>, ticket: Ticket, account: &mut Account| {
-        ticket.answered(account, now);
-        queue.finish(ticket, now);
-        queue.end_step(Duration::ZERO, clocks(now));
-        queue.bypass().is_prompt(account, now)
-    };
-    let first = queue.try_admit(write(3 * MIB), account, now).unwrap();
-    queue.wait(write(3 * MIB), account, ());
+fn while_writes_wait_for_memory_a_connection_that_is_answered_no_sooner_passes_nobody() {
+    let (mut queue, start) = (Admission::new(4 * MIB as u64, QUEUE_TIME), Instant::default());
+    let (account, now) = (&mut Account::default(), start + 30 * MS);
+    let [first, _second] =
+        [(); 2].map(|()| queue.try_admit(write(3 * MIB / 2), account, start).unwrap());
+    queue.wait(write(2 * MIB), &mut Account::default(), ());
 
-    assert!(!answer(&mut queue, first, account));
-    let ((), second) = queue.admit_next(now).unwrap();
-    assert!(answer(&mut queue, second, account));
+    first.answered(account, now);
+    queue.end_step(Duration::ZERO, clocks(now));
+
+    assert!(!queue.bypass().is_prompt(account, now));
 }
 
 #[test]

@@ -35,8 +35,6 @@ pub struct Account {
     last_write_took: Option<Duration>,
     /// When it first asked for a write since that answer.
     asked_at: Option<Instant>,
-    /// Whether it has had to queue a write, and none that has queued has been answered since.
-    pub(super) is_held: bool,
 }
 
 pub struct Turns<T> {
@@ -80,10 +78,7 @@ impl Account {
 
     /// How long its writes keep it waiting, as far as is known.
     pub(super) fn wait(&self, now: Instant) -> Duration {
-        self.last_write_took
-            .filter(|_| !self.is_held)
-            .unwrap_or(Duration::MAX)
-            .max(now - self.asked_at.unwrap_or(now))
+        self.last_write_took.unwrap_or(Duration::MAX).max(now - self.asked_at.unwrap_or(now))
     }
 
     pub(super) fn asks(&mut self, now: Instant) {

@@ -48,6 +48,8 @@ pub struct Window {
     /// The mean over about a window's worth of answers.
     took: Duration,
     answered_bytes: u64,
+    /// How many writes are unanswered, and the sum of the times of their admission.
+    unanswered: (u64, u128),
 }
 
 /// A moment, and how much had been answered by then.
@@ -99,9 +101,21 @@ impl Window {
         Mark { time: now, answered_bytes: self.answered_bytes }
     }
 
-    /// The longest wait after which a connection may still [pass](super::bypass). A dip must not reach it.
-    pub fn prompt_time(&self, writes_wait: bool) -> Duration {
-        if writes_wait { (self.took / 3).max(self.expected * 2 / 3) } else { self.expected }
+    pub fn admitted(&mut self, now: Instant) {
+        self.unanswered = (self.unanswered.0 + 1, self.unanswered.1 + u128::from(now.get()));
+    }
+
+    /// The longest wait after which a connection may still [pass](super::bypass). While writes wait, that
+    /// is a third of what those in the window take. A dip must not reach it.
+    pub fn prompt_time(&self, writes_wait: bool, now: Instant) -> Duration {
+        // When a disk turns slow, the age of its writes shows that before their answers do.
+        let age = now
+            - self
+                .unanswered
+                .1
+                .checked_div(self.unanswered.0.into())
+                .map_or(now, |it| Instant::new(it as u64));
+        if writes_wait { self.took.max(2 * age.min(self.expected)) / 3 } else { self.expected }
     }
 
     /// `passed_bytes` have been answered outside the window since the last call. While writes wait,
@@ -117,6 +131,7 @@ impl Window {
     /// Records the answer to a write that was admitted at `since`.
     pub fn answered(&mut self, bytes: u64, since: Mark, now: Instant) {
         let (took, was_in_dip) = (now - since.time, self.dips.is_on(since.time));
+        self.unanswered = (self.unanswered.0 - 1, self.unanswered.1 - u128::from(since.time.get()));
         self.dips.answered(bytes as f64, since.time, now);
         if was_in_dip {
             self.answered_bytes += bytes;
