@@ -184,6 +184,20 @@ impl Catalog {
         &self.contents.logs
     }
 
+    /// A copy of what a checkpoint and its [`Survey`] need, so that they can do without the disk's lock.
+    pub fn snapshot(&self) -> Self {
+        assert!(self.unfiled.is_empty(), "a log is copied before it has all its batches");
+        let (contents, options) = (self.contents.clone(), self.options.clone());
+        let (unsaved, outlined) = (self.unsaved.clone(), self.outlined.clone());
+        Self { contents, options, unsaved, outlined, ..Self::default() }
+    }
+
+    /// Forgets a sealed file. Returns its end, and its holes.
+    pub fn drop_file(&mut self, id: JournalId) -> (u64, Option<Punched>) {
+        let end = self.contents.sealed.remove(&id).expect("only a checkpoint drops files");
+        (end, self.contents.punched.remove(&id))
+    }
+
     pub fn policy(&self, replica_id: ReplicaId) -> Policy {
         self.policies.get(&replica_id).copied().unwrap_or(Policy::UNKNOWN)
     }

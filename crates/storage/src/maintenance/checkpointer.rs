@@ -10,7 +10,8 @@
 //!
 //! A journal file is freed only once both copies of a checkpoint were taken after it, and do not
 //! refer to it. So sorting needs no record in the journal: after a crash, what it did since the
-//! last checkpoint is simply done again.
+//! last checkpoint is simply done again. The catalog is surveyed and encoded from a copy, outside the
+//! lock that writes need. A file that the copy does not need is never needed again.
 
 use std::io;
 
@@ -19,7 +20,7 @@ use hawser_model::{Instant, ReplicaId};
 
 use super::context::Context;
 use super::holes::{self, Holes};
-use crate::catalog::{Contents, Log, Punched, Survey};
+use crate::catalog::{Catalog, Log, Punched, Survey};
 use crate::checkpoint::CheckpointFiles;
 use crate::files::Files;
 use crate::name::{JournalId, Name};
@@ -69,8 +70,9 @@ pub enum Job {
     },
     Catalog {
         files: CheckpointFiles,
-        /// A copy, which becomes `bytes` without the lock that the journal needs.
-        contents: Option<Box<Contents>>,
+        /// The job works out the other fields from it, while the journal goes on.
+        snapshot: Option<Box<(Catalog, Option<holes::Order>)>>,
+        unused: Vec<JournalId>,
         bytes: Vec<u8>,
         head: JournalId,
         holes: Option<holes::Plan>,
@@ -125,15 +127,9 @@ impl Checkpointer {
         }
         (self.is_wanted, self.step) = (false, None);
         cx.catalog.has_new_marks = false;
-        let survey = Survey::of(cx.catalog);
-        let holes = self.holes.plan(&survey, cx);
-        for unused in survey.unused {
-            let end = cx.catalog.contents.sealed.remove(&unused).expect("it was surveyed");
-            let punched = cx.catalog.contents.punched.remove(&unused);
-            self.freed.push((unused, end, punched));
-        }
-        let contents = Some(cx.catalog.contents.clone().into());
-        Job::Catalog { files: self.files, contents, bytes: Vec::new(), head, holes }
+        let snapshot = Some((cx.catalog.snapshot(), self.holes.order(cx)).into());
+        let (unused, bytes, holes) = Default::default();
+        Job::Catalog { files: self.files, snapshot, unused, bytes, head, holes }
     }
 
     pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
@@ -164,7 +160,11 @@ impl Checkpointer {
                     self.step = Some(Step::States(Vec::new()));
                 }
             }
-            Job::Catalog { files, head, bytes, holes, .. } => {
+            Job::Catalog { files, unused, head, bytes, holes, .. } => {
+                for id in unused {
+                    let (end, punched) = cx.catalog.drop_file(id);
+                    self.freed.push((id, end, punched));
+                }
                 (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
                 if had_space {
                     let outlines = cx.catalog.drop_outlines(head);
@@ -221,9 +221,13 @@ impl Job {
                 *file = file.append(folder, *replica_id, std::slice::from_ref(body))?;
                 Ok(Cost::of_write(2 * body.len() as u64))
             }
-            Self::Catalog { files, contents, bytes, .. } => {
-                if let Some(contents) = contents.take() {
-                    *bytes = files.encode(&folder.label, &contents);
+            Self::Catalog { files, snapshot, unused, bytes, holes, .. } => {
+                if let Some((mut catalog, order)) = snapshot.take().map(|it| *it) {
+                    let survey = Survey::of(&catalog);
+                    *holes = order.map(|it| it.plan(&survey, &catalog));
+                    *unused = survey.unused;
+                    unused.iter().for_each(|&id| _ = catalog.drop_file(id));
+                    *bytes = files.encode(&folder.label, &catalog.contents);
                 }
                 files.write(&*folder.fs, bytes)?;
                 Ok(Cost { read_bytes: 0, written_bytes: 2 * bytes.len() as u64, operations: 6 })

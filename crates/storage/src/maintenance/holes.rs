@@ -17,7 +17,7 @@ use hawser_model::{Instant, Offset, ReplicaId};
 
 use super::context::Context;
 use super::sorter::Review;
-use crate::catalog::{Punched, Survey};
+use crate::catalog::{Catalog, Punched, Survey};
 use crate::files::Files;
 use crate::frame::Stretch;
 use crate::fs::{Access, BLOCK, BLOCK_BYTES, File, is_full};
@@ -45,6 +45,11 @@ pub struct Holes {
     begun: Option<Job>,
     /// The first offset that each log still needed, when a round last began without a checkpoint.
     released_before: Option<Vec<(ReplicaId, Offset)>>,
+}
+
+/// Asks for a round to be planned.
+pub struct Order {
+    erasable: Vec<RangeInclusive<JournalId>>,
 }
 
 /// One round.
@@ -80,17 +85,11 @@ pub struct Job {
 impl Holes {
     pub fn review(&mut self, survey: &Survey, review: &Review) {
         self.erasable.clone_from(&review.erasable);
-        self.has_files = !survey.to_punch.is_empty() || self.to_erase(survey).next().is_some();
+        self.has_files =
+            !survey.to_punch.is_empty() || to_erase(survey, &self.erasable).next().is_some();
         // A file that only corrupt batches keep has just been sorted, in order to free it.
         self.is_urgent = review.is_pressed
             || survey.to_punch.iter().any(|&(_, spans)| review.is_wasteful || spans == 0);
-    }
-
-    /// The newest come first, since that is where a disk that has just filled has its waste.
-    fn to_erase(&self, survey: &Survey) -> impl Iterator<Item = (JournalId, u64)> {
-        let is_erasable = |file| self.erasable.iter().any(|it| it.contains(&file));
-        let files = survey.to_erase.iter().rev().copied().filter(move |it| is_erasable(it.0));
-        files.take(ERASED_FILES_PER_ROUND)
     }
 
     /// Whether a checkpoint should be taken, to begin a round.
@@ -99,29 +98,13 @@ impl Holes {
         self.has_files && is_time && self.round.is_none()
     }
 
-    /// The round that a checkpoint of the catalog allows, if one is due.
-    pub fn plan(&mut self, survey: &Survey, cx: &Context) -> Option<Plan> {
-        if !self.is_due(cx) {
-            return None;
-        }
-        self.has_files = false;
-        self.next_round_at = cx.now.instant + cx.catalog.options.journal_file_age;
-        let mut needs = Vec::new();
-        for (&replica_id, log) in cx.catalog.logs() {
-            let held = log
-                .history
-                .segments()
-                .values()
-                .map(Box::as_ref)
-                .map(|it| (it, it.sorted.end..it.end, false));
-            let lost = log.lost.iter().map(|it| (&it.segment, it.start..it.end, true));
-            needs.extend(held.chain(lost).filter_map(|(segment, offsets, is_corrupt)| {
-                Some(Need { replica_id, place: segment.unsorted?, offsets, is_corrupt })
-            }));
-        }
-        let files: VecDeque<_> =
-            survey.to_punch.iter().copied().chain(self.to_erase(survey)).collect();
-        Some(Plan { scattered_files: files.len() - survey.to_punch.len(), files, needs })
+    /// Has the checkpoint that is about to be taken plan a round, if one is due.
+    pub fn order(&mut self, cx: &Context) -> Option<Order> {
+        self.is_due(cx).then(|| {
+            self.has_files = false;
+            self.next_round_at = cx.now.instant + cx.catalog.options.journal_file_age;
+            Order { erasable: self.erasable.clone() }
+        })
     }
 
     /// The plan's checkpoint has been written.
@@ -195,6 +178,38 @@ impl Holes {
             }
         }
     }
+}
+
+impl Order {
+    /// The round that a checkpoint of this catalog allows.
+    pub fn plan(&self, survey: &Survey, catalog: &Catalog) -> Plan {
+        let mut needs = Vec::new();
+        for (&replica_id, log) in catalog.logs() {
+            let held = log
+                .history
+                .segments()
+                .values()
+                .map(Box::as_ref)
+                .map(|it| (it, it.sorted.end..it.end, false));
+            let lost = log.lost.iter().map(|it| (&it.segment, it.start..it.end, true));
+            needs.extend(held.chain(lost).filter_map(|(segment, offsets, is_corrupt)| {
+                Some(Need { replica_id, place: segment.unsorted?, offsets, is_corrupt })
+            }));
+        }
+        let files: VecDeque<_> =
+            survey.to_punch.iter().copied().chain(to_erase(survey, &self.erasable)).collect();
+        Plan { scattered_files: files.len() - survey.to_punch.len(), files, needs }
+    }
+}
+
+/// The newest come first, since that is where a disk that has just filled has its waste.
+fn to_erase(
+    survey: &Survey,
+    erasable: &[RangeInclusive<JournalId>],
+) -> impl Iterator<Item = (JournalId, u64)> {
+    let is_erasable = |file| erasable.iter().any(|it| it.contains(&file));
+    let files = survey.to_erase.iter().rev().copied().filter(move |it| is_erasable(it.0));
+    files.take(ERASED_FILES_PER_ROUND)
 }
 
 impl Job {
