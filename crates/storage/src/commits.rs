@@ -11,6 +11,7 @@
 
 mod aside;
 mod brake;
+mod cadence;
 mod findings;
 mod order;
 mod request;
@@ -27,6 +28,7 @@ use hawser_format::FeatureLevel;
 use hawser_model::{Instant, ReplicaId};
 
 use self::brake::Brake;
+use self::cadence::{Cadence, Commit};
 use self::order::Order;
 pub use self::request::{Request, Serial};
 use self::sealing::Sealing;
@@ -84,6 +86,7 @@ pub struct Commits {
     /// The replicas whose uncommitted batches are to be [written again](rewrite).
     pub stranded: Vec<ReplicaId>,
     pub brake: Brake,
+    pub cadence: Cadence,
     pub uncached: Uncached,
     pub order: Order,
     buffer: BytesMut,
@@ -158,6 +161,7 @@ impl Commits {
             must_free_space: false,
             stranded: Vec::new(),
             brake: Brake::default(),
+            cadence: Cadence::default(),
             uncached: Uncached::new(&catalog.options),
             order: Order::default(),
             buffer: BytesMut::new(),
@@ -241,12 +245,11 @@ impl Commits {
         &mut self,
         catalog: &mut Catalog,
         allocator: &Allocator,
-        pacer: &Pacer,
         now: Instant,
     ) -> Option<Job> {
         let rewrite = self.choose_rewrite(catalog, allocator);
         let is_rewrite = rewrite.is_some();
-        let kind = rewrite.or_else(|| self.choose(catalog, allocator, pacer, now))?;
+        let kind = rewrite.or_else(|| self.choose(catalog, allocator, now))?;
         let (open, head, buffer) = (self.open.clone(), catalog.head(), take(&mut self.buffer));
         let least = Size::least(&catalog.options);
         let frees_open_file = matches!(kind, Kind::Seal { source: Source::Spares(_, size), .. } if size == least)
@@ -283,8 +286,8 @@ impl Commits {
     }
 
     /// The journal takes no group commit before this time.
-    pub fn next_commit_at(&self, pacer: &Pacer) -> Instant {
-        pacer.next_commit_at().max(self.brake.until)
+    pub fn next_commit_at(&self) -> Instant {
+        self.cadence.next_at.max(self.brake.until)
     }
 
     /// A rewrite frees space as sorting does, so it may use all of the reserve. A request
@@ -311,7 +314,6 @@ impl Commits {
         &mut self,
         catalog: &mut Catalog,
         allocator: &Allocator,
-        pacer: &Pacer,
         now: Instant,
     ) -> Option<Kind> {
         let (options, head, first) = (&catalog.options, catalog.head().byte, self.first_size());
@@ -340,7 +342,7 @@ impl Commits {
                 return self.seal(catalog, allocator, size);
             }
         }
-        if now < self.next_commit_at(pacer) {
+        if now < self.next_commit_at() {
             return None;
         } else if catalog.contents.level < self.level {
             return Some(Kind::Raise(self.level));
@@ -411,6 +413,14 @@ impl Commits {
                     group.records.iter().filter(|it| matches!(it.entry, Entry::Appended(..)));
                 let (bytes, batches) = (job.layout.end - job.head.byte, batches.count());
                 pacer.note_commit(began_at, took, bytes, batches);
+                let background_bytes = pacer.background_bytes();
+                self.cadence.note_commit(Commit {
+                    began_at,
+                    took,
+                    bytes,
+                    batches,
+                    background_bytes,
+                });
                 self.brake.note_commit(began_at, bytes, &catalog.options);
                 self.ample_bytes = ((bytes as f64 * LONG_GROUP_COMMIT.div_duration_f64(took))
                     as u64)

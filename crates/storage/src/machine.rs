@@ -204,7 +204,7 @@ impl Machine {
                 self.commits.take_findings(&mut self.catalog, &self.allocator, out);
                 self.allocator.report(out);
                 self.commits
-                    .next_job(&mut self.catalog, &self.allocator, &self.pacer, now.instant)
+                    .next_job(&mut self.catalog, &self.allocator, now.instant)
                     .map(Job::Journal)
             }
             WorkQueue::Maintenance => {
@@ -235,9 +235,9 @@ impl Machine {
             turn <= now
         };
         let piece_bytes = pacer.piece_bytes(Direction::Out, LEAST_READ_PIECE_BYTES, now);
+        let lacks_operations = self.commits.cadence.lacks_operations();
         let is_limited = pacer.limits_reads(now);
-        let pace =
-            reads::Pace { piece_bytes, is_limited, lacks_operations: pacer.lacks_operations() };
+        let pace = reads::Pace { piece_bytes, is_limited, lacks_operations };
         let job = reads.next_job(catalog.filed(), &mut may_go, pace, out)?;
         if let Some((replica_id, priority)) = job.reader() {
             pacer.begin_read(replica_id, priority.into(), now);
@@ -287,7 +287,7 @@ impl Machine {
 
     /// The journal takes no group commit before this time.
     pub fn next_commit_at(&self) -> Instant {
-        self.commits.next_commit_at(&self.pacer)
+        self.commits.next_commit_at()
     }
 
     pub fn next_maintenance_at(&self) -> Instant {

@@ -185,7 +185,7 @@ impl Maintenance {
         self.held_until = None;
         loop {
             self.drop_spares(cx);
-            let need = |task| Some((self.class_of(task, cx)?, self.pacing(task, pacer, cx)));
+            let need = |task| Some((self.class_of(task, cx)?, self.pacing(task, cx)));
             let (task, class, pacing) = match self.turns.choose(need, pacer, cx.now.instant) {
                 Ok(chosen) => chosen,
                 Err(held_until) => {
@@ -216,14 +216,16 @@ impl Maintenance {
         Job { work, grant: cx.allocator.grant(space), class, cost: Cost::default() }
     }
 
-    fn pacing(&self, task: Task, pacer: &Pacer, cx: &Context) -> Pacing {
+    fn pacing(&self, task: Task, cx: &Context) -> Pacing {
         match task {
             Task::Checkpoint if cx.commits.waits_for_checkpoint(cx.catalog) => Pacing::Urgent,
             // Writes will soon wait for a checkpoint that has fallen behind.
             Task::Checkpoint if cx.commits.files_awaiting_checkpoint(cx.catalog) > 1 => {
                 Pacing::Unpaced
             }
-            Task::Fill if self.fills.is_small() && !pacer.lacks_operations() => Pacing::Unpaced,
+            Task::Fill if self.fills.is_small() && !cx.commits.cadence.lacks_operations() => {
+                Pacing::Unpaced
+            }
             // Writes are being slowed to leave bandwidth for freeing space.
             _ if cx.commits.brake.is_holding() => Pacing::Unpaced,
             _ => Pacing::Paced,

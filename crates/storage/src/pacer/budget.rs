@@ -34,7 +34,6 @@ pub struct Budget<const LANES: usize> {
     live_until: Instant,
     live_bytes_per_s: f64,
     strained_until: Instant,
-    is_contended: bool,
     /// The rest is of the current interval.
     began_at: Instant,
     live_bytes: u64,
@@ -59,7 +58,6 @@ impl<const LANES: usize> Budget<LANES> {
             live_until,
             live_bytes_per_s,
             strained_until,
-            is_contended: false,
             began_at,
             live_bytes,
             delay,
@@ -75,11 +73,6 @@ impl<const LANES: usize> Budget<LANES> {
     /// Whether a limit has been met lately.
     pub fn is_strained(&self, now: Instant) -> bool {
         now < self.strained_until
-    }
-
-    /// Whether work has had to wait in the last interval.
-    pub fn is_contended(&self) -> bool {
-        self.is_contended
     }
 
     pub fn bytes_per_s(&self, lane: usize, now: Instant) -> f64 {
@@ -128,7 +121,6 @@ impl<const LANES: usize> Budget<LANES> {
             self.strained_until = now + LIVE_FOR;
         }
         let most_urgent = usages.iter().filter_map(|it| it.most_urgent()).min();
-        self.is_contended = most_urgent.is_some();
         for ((lane, usage), is_busy) in self.lanes.iter_mut().zip(usages).zip(are_busy) {
             let (allowed, used) = (lane.rate.bytes_per_s(live), lane.used_bytes_per_s());
             if !was_paused {
