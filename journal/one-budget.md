@@ -1,3 +1,77 @@
 # One budget for each device, and one for the cores
 
-2027-01-10. Current. It replaces the governor of [device-schedule.md](device-schedule.md), [usual-delay.md](usual-delay.md) and [what-limits-a-copy.md](what-limits-a-copy.md).
+2027-01-10. Current. It replaces the governor of [device-schedule.md](device-schedule.md), [usual-delay.md](usual-delay.md) and [what-limits-a-copy.md](what-limits-a-copy.md). [storage.md](../docs/internals/storage.md#sharing-the-device) has the rules.
+
+## The problem
+
+The governor had 44 constants, and four ways to tell its own delays from a machine's: noise, stalls, innocence and easing. Each had been added for one trace. It knew nothing of cores or of admission,
+so sorting took two thirds of the goodput after a surge, and four replaying readers raised a quiet tenant's p99 tenfold.
+
+## The design
+
+A delay cannot say what caused it, so the new back-off asks: it pauses the work. A delay that ends was the work's, and the rate is cut. One that outlasts a second is usual, and the cut is undone.
+The rate follows one curve, CUBIC's. The same two parts run once for each device, and once for the broker's cores.
+
+It is not told the device's limits. A setting would be wrong on most machines, and a control group's caps are not there on a real volume.
+
+## In the model
+
+`storage/pacer/tests.rs`, over twelve seeds. A cloud volume has 131 MB/s, and saves up one refill. The p99 is in ms, as mean and worst, and is 4 without background work (25 on the slow volume).
+
+| the first minute of | to spare, MB/s | gets | p99 |
+|---|---|---|---|
+| a move beside 30 MB/s | 101 | 93 | 4, 4 |
+| beside 60 | 71 | 67 | 4, 4 |
+| beside 95 | 36 | 35 | 8, 10 |
+| beside 120 | 11 | 10 | **39, 53** |
+| beside 60, its first ten seconds | 71 | 66 | **30, 39** |
+| six disks of one volume | 101 | 98 | **20, 33** |
+| a replay | 101 | 94 | 5, 8 |
+| a move on the slow volume | 38, by its operations | 37 | 31, 40 |
+| a move on a fast device, its first ten seconds | 1,440 | 1,250 | 11, 11 |
+| the same, two seconds after ten slow ones | 1,440 | 1,221 | 10, 11 |
+| the same, with pauses of 4 to 25 ms four times a second, for a minute | 1,440 | 1,108 | 26, 28 |
+
+The governor held the second last near 25 MB/s for up to 30 s. **It was better at six disks,** where its test demanded a p99 of 6, and at a copy's first seconds (17). Its tests began at the 20th second, and its writes came evenly.
+A volume that saves up shows its limit only when the rate is well past it, so the first approach always stalls writes for two or three intervals.
+
+## What each part gained
+
+Each row is the model just before and after that change. They were not timed apart on real devices.
+
+| part | scene | without | with |
+|---|---|---|---|
+| a rate that may fall to nothing, and a pause that lasts until the queue has drained | p99 beside 120 MB/s | 4,700 | 12 to 31 |
+| full group commits without a rest count as a limit | sorting's MB/s beside 140 | 21 | 2 |
+| a cut in vain doubles the slack | a move whose fsyncs stall a fast device for up to 15 ms, MB/s | 15 | 355 to 475 |
+| a grave delay stands after two intervals; more patience; the last interval's rate | p99 of the first ten seconds | 33 to 46 | 24 to 32 |
+| an early delay halves the patience | the noisy fast device, MB/s | 200 to 280 | 590 to 1,000 |
+| the usual delay rises faster than it falls | the same, mean of twelve | 736 | 1,071 |
+
+## On real devices
+
+A new broker was filled beside the fleet, on capped loop devices and four busy cores, one run each (`backfill fill --device cloud --event-bytes 8192 --partitions 100`). Copies this small are mostly ramp.
+
+| | GB | MB/s of spare | p99 before, during |
+|---|---|---|---|
+| the governor | 0.4 | 41 of 117 | 28, 33 |
+| the first version | 0.3; 0.4 | 31; 49 of 117 | 31, 29; 35, 36 |
+| with the three cures below | 0.8 | 68 of 107 | 40, 59 |
+
+The last run's trace has the rate at 80 to 115 once it had met the limit. The first version's showed three faults that the model lacked:
+
+- The scrub's burst of each second counted as a class that waits, and took the move's share of the next interval.
+- The rate grew while half of it was used, and was at three times the limit when that showed.
+- A cut for busy cores stayed after the pause had shown that other programs were to blame.
+
+## Cores and admission
+
+The first measure of the cores was the share of the time that the broker's thread waited for one. It was 20 to 45% before a replay and 60% during it, so it said little, and cuts of a tenth took five seconds to halve the replay.
+Now it is the wait for each turn on a core, and a cut leaves 60%. **Its target is not shown:** compilers shared the cores of every run, and the quiet tenant's p99 was 48 to 129 ms before the replay began.
+During it, that p99 was 317 ms with the governor and 145 to 225 now. After a surge on one core, maintenance took 3% of it, where it had taken 35 to 38%. That run's disks then filled, so its goodput says nothing.
+
+## What is left
+
+- A least rate of 16 MB/s is more than a device that has been throttled to 10 can give, so a repair delays its writes.
+- On a slow volume a move gets what operations are left, which is 37% of the bandwidth. Larger pieces would take more, and stall writes for longer.
+- The other rate controls stay. The brake frees space, the links' pacing and the backfill window protect a network, and the backfill thread's niceness may now be needless, but that was not measured.
