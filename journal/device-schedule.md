@@ -1,6 +1,6 @@
 # One schedule for each device
 
-Date: 2027-01-08. Status: current. It replaces the pacers of [log-structured.md](log-structured.md) and [moves.md](moves.md). Links have since been given [a rule of their own](link-pacing.md).
+Date: 2027-01-08. Status: replaced by [one budget](one-budget.md). It replaces the pacers of [log-structured.md](log-structured.md) and [moves.md](moves.md). Links have since been given [a rule of their own](link-pacing.md).
 
 **The problem.** The disk's pacer took stalls for a device's limits, and forgot them over minutes. Two slow seconds cut a lone producer from 940 writes a second
 to 30, a device that wrote 450 MB/s kept a ceiling of 66, cached reads were charged, and clients' cold reads were not. The broker's pacer treated all its disks as one.

@@ -1,6 +1,6 @@
 # The journal is the home of the data
 
-Date: 2027-01-05. Status: current. It supersedes [storage-layout.md](storage-layout.md), [writing-once.md](writing-once.md) and [deferring.md](deferring.md).
+Date: 2027-01-05. Status: current, but [only what pays is sorted](sorting-on-demand.md) now. It supersedes [storage-layout.md](storage-layout.md), [writing-once.md](writing-once.md) and [deferring.md](deferring.md).
 
 The design that lost is commit 9f8dd60, and the merge 983e6fa keeps it in the history. The one that won begins with a4d467d.
 Raw results are in [results/log-structured](results/log-structured). The final figures, three runs each beside Kafka, are in [docs/performance.md](past-performance.md).

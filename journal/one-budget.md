@@ -26,13 +26,15 @@ It is not told the device's limits. A setting would be wrong on most machines, a
 | beside 120 | 11 | 10 | **39, 53** |
 | beside 60, its first ten seconds | 71 | 66 | **30, 39** |
 | six disks of one volume | 101 | 98 | **20, 33** |
+| six brokers on one volume, beside 60, begun 3 s apart | 71 | 64 | **76, 128** |
+| the same on a fast device, beside 600 | 900 | 731 | 20, 26 |
 | a replay | 101 | 94 | 5, 8 |
 | a move on the slow volume | 38, by its operations | 37 | 31, 40 |
 | a move on a fast device, its first ten seconds | 1,440 | 1,250 | 11, 11 |
 | the same, two seconds after ten slow ones | 1,440 | 1,221 | 10, 11 |
 | the same, with pauses of 4 to 25 ms four times a second, for a minute | 1,440 | 1,108 | 26, 28 |
 
-The governor held the second last near 25 MB/s for up to 30 s. **It was better at six disks,** where its test demanded a p99 of 6, and at a copy's first seconds (17). Its tests began at the 20th second, and its writes came evenly.
+The governor held the move after ten slow seconds near 25 MB/s for up to 30 s. **It was better at six disks,** where its test demanded a p99 of 6, and at a copy's first seconds (17). Its tests began at the 20th second, and its writes came evenly.
 A volume that saves up shows its limit only when the rate is well past it, so the first approach always stalls writes for two or three intervals.
 
 ## What each part gained
@@ -68,10 +70,11 @@ The last run's trace has the rate at 80 to 115 once it had met the limit. The fi
 
 The first measure of the cores was the share of the time that the broker's thread waited for one. It was 20 to 45% before a replay and 60% during it, so it said little, and cuts of a tenth took five seconds to halve the replay.
 Now it is the wait for each turn on a core, and a cut leaves 60%. **Its target is not shown:** compilers shared the cores of every run, and the quiet tenant's p99 was 48 to 129 ms before the replay began.
-During it, that p99 was 317 ms with the governor and 145 to 225 now. After a surge on one core, maintenance took 3% of it, where it had taken 35 to 38%. That run's disks then filled, so its goodput says nothing.
+During it, that p99 was 145 to 225. With the governor, in a calmer minute, it went from 28 to 317. After a surge on one core, maintenance took 3% of it, where it had taken 35 to 38%. That run's disks then filled, so its goodput says nothing.
 
 ## What is left
 
 - A least rate of 16 MB/s is more than a device that has been throttled to 10 can give, so a repair delays its writes.
+- Brokers that share a device have a budget each, and one's pause does not end another's delays. Give each broker a volume of its own.
 - On a slow volume a move gets what operations are left, which is 37% of the bandwidth. Larger pieces would take more, and stall writes for longer.
 - The other rate controls stay. The brake frees space, the links' pacing and the backfill window protect a network, and the backfill thread's niceness may now be needless, but that was not measured.

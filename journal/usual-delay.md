@@ -1,6 +1,6 @@
 # A machine's usual delay is no limit
 
-2027-01-08. Amended by [a later entry](what-limits-a-copy.md), which has newer runs. It replaces the handling of noise in [the device's schedule](device-schedule.md). **The targets for copying are missed or unproven, and most runs beside Kafka were void.**
+2027-01-08. Replaced by [one budget](one-budget.md). Amended by [a later entry](what-limits-a-copy.md), which has newer runs. It replaces the handling of noise in [the device's schedule](device-schedule.md). **The targets for copying are missed or unproven, and most runs beside Kafka were void.**
 
 ## The problem
 

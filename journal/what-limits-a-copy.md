@@ -1,6 +1,6 @@
 # What limits a copy
 
-2027-01-08. Current. It amends [the handling of noise](usual-delay.md). **The targets for a copy's rate, and for the others' p99, are still missed.**
+2027-01-08. Its governor has been replaced by [one budget](one-budget.md). It amends [the handling of noise](usual-delay.md). **The targets for a copy's rate, and for the others' p99, are still missed.**
 
 ## The problem
 

@@ -123,6 +123,12 @@ fn disks_that_share_a_device_share_what_is_spare() {
 }
 
 #[test]
+fn brokers_that_share_a_fast_device_do_not_take_each_others_delays_for_ever_more_usual() {
+    let scene = Scene { brokers_apart_s: Some(3), ..Scene::new(FAST, |_| 600.0, &[MOVE; 6]) };
+    check(scene, |p99, rates| p99 <= 30 && rates.iter().sum::<f64>() > 0.75 * 900.0);
+}
+
+#[test]
 fn cached_reads_never_wait_for_the_device() {
     let scene = Scene::new(CLOUD, |_| 120.0, &[Work::CachedRead, REPLAY]);
     check(scene, |_, rates| rates[0] > 2000.0);

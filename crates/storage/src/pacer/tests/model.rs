@@ -68,6 +68,8 @@ pub struct Scene {
     pub spare_core_mb_per_s: f64,
     pub work: Vec<Work>,
     pub work_from_s: u32,
+    /// If set, each kind of work is another broker's, with budgets of its own, and begins so much later.
+    pub brokers_apart_s: Option<u32>,
     /// Nothing gets done in such a millisecond, as when the host is busy.
     pub is_hiccup: fn(u32) -> bool,
     pub measured_s: Range<u32>,
@@ -92,6 +94,7 @@ struct Worker {
     pacer: Pacer,
     piece: Option<Transfer>,
     bytes: u64,
+    from_s: u32,
 }
 
 pub fn draw(n: u32) -> u32 {
@@ -185,6 +188,7 @@ impl Scene {
             spare_core_mb_per_s: f64::INFINITY,
             work: work.to_vec(),
             work_from_s: 5,
+            brokers_apart_s: None,
             is_hiccup: |_| false,
             measured_s: 5..65,
         }
@@ -195,9 +199,11 @@ impl Scene {
         let (mut now, cores) = (Instant::default(), Cores::default());
         let device = Device::beside(cores.clone());
         let mut pacer = Pacer::on(device.clone());
-        let worker =
-            |&work| Worker { work, pacer: Pacer::on(device.clone()), piece: None, bytes: 0 };
-        let mut workers = Vec::from_iter(self.work.iter().map(worker));
+        let mut workers = Vec::from_iter((0..).zip(&self.work).map(|(place, &work)| {
+            let own = self.brokers_apart_s.map_or(device.clone(), |_| Device::default());
+            let from_s = self.work_from_s + place * self.brokers_apart_s.unwrap_or(0);
+            Worker { work, pacer: Pacer::on(own), piece: None, bytes: 0, from_s }
+        }));
         let (mut buckets, mut commit) = (Vec::new(), None::<(Transfer, Vec<Instant>)>);
         let (mut arrived, mut arrived_bytes, mut waits) = (Vec::new(), 0.0, Vec::new());
         let (mut flush, mut core_queue_bytes) = (now..now, 0.0_f64);
@@ -230,7 +236,11 @@ impl Scene {
                 let (before, after) = queue.split_at_mut(place);
                 let mut done: u64 = before.iter_mut().map(|it| it.finish(&mut buckets)).sum();
                 if let Some((it, writes)) = commit.take_if(|(it, _)| it.draw_on(&mut buckets[0])) {
-                    pacer.note_commit(it.began_at, now - it.began_at, it.cost.written_bytes, 1);
+                    let others = before.iter_mut().chain(&mut *after).map(|it| &mut it.pacer);
+                    let others = others.filter(|_| self.brokers_apart_s.is_some());
+                    for pacer in others.chain([&mut pacer]) {
+                        pacer.note_commit(it.began_at, now - it.began_at, it.cost.written_bytes, 1);
+                    }
                     waits.extend(writes.into_iter().map(|at| now - at));
                 }
                 done += after.iter_mut().map(|it| it.finish(&mut buckets)).sum::<u64>();
@@ -249,8 +259,11 @@ impl Scene {
             }
             // Threads that wake for the same turn race for it.
             let (losers, winners) = workers.split_at_mut(luck as usize % (self.work.len() + 1));
-            let has_begun = second >= self.work_from_s;
-            winners.iter_mut().chain(losers).filter(|_| has_begun).for_each(|it| it.begin(now));
+            winners
+                .iter_mut()
+                .chain(losers)
+                .filter(|it| second >= it.from_s)
+                .for_each(|it| it.begin(now));
         }
         waits.sort_unstable();
         let rate =
