@@ -1,6 +1,6 @@
 # Placement, repair and balance
 
-Date: 2027-01-04. Status: current. First written with the code of commit 600f618.
+Date: 2027-01-04. Status: current, but for the balancer and the repair of a disk, which [balance-by-traffic.md](balance-by-traffic.md) replaces. First written with the code of commit 600f618.
 Measured with `cargo bench -p hawser-controller`.
 
 **Problem.** Spread freely, 150 brokers each share a few partitions with nearly every other. Replication

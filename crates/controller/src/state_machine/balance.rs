@@ -44,11 +44,13 @@ const MOVES_PER_PASS: usize = 256;
 const PLAN_LIFETIME: Duration = Duration::from_secs(600);
 /// A forecast that nobody has fetched in this time is dropped.
 const FORECAST_LIFETIME: Duration = Duration::from_secs(2);
-/// A request waits for this many slices of its forecast. If there are more, it must be repeated.
-const SLICES_AWAITED: usize = 3;
+/// In a cluster of up to so many partitions, a request waits for so many slices of its forecast. If there
+/// are more, it must be repeated.
+const MOST_PARTITIONS_AWAITED: u32 = 2000;
+const SLICES_AWAITED: usize = 7;
 /// After a plan that has found nothing, the next waits a second for each so much of its work. That keeps
 /// goals which are out of reach from taking over a hundredth of a core.
-const WORK_PER_SECOND_OF_REST: u64 = 2_000_000;
+const WORK_PER_SECOND_OF_REST: u64 = 1_000_000;
 
 pub struct Balancer {
     pub meters: Meters,
@@ -92,8 +94,7 @@ impl Balancer {
 
     pub fn run(&mut self, pending: &mut PendingImage, progress: &ReplicaProgress) {
         let (now, is_asked) = (pending.now(), pending.notes().is_rebalancing());
-        self.forecast
-            .take_if(|it| matches!(*it, Forecast::Made(at, _) if now - at > FORECAST_LIFETIME));
+        self.forecast.take_if(|it| it.made_at().is_some_and(|at| now - at > FORECAST_LIFETIME));
         self.hand_over_leadership(pending);
         let is_spreading =
             (is_asked || pending.settings().self_heal) && self.spread_over_racks(pending);
@@ -133,7 +134,7 @@ impl Balancer {
     fn even_out(&mut self, mover: &mut Mover) -> bool {
         let is_asked = mover.pending.notes().is_rebalancing();
         let Some(work) = &mut self.work else {
-            let revision = Some(mover.pending.revision()).filter(|_| self.meters.busy().len() == 0);
+            let revision = Some(mover.pending.revision()).filter(|_| self.meters.is_quiet());
             let is_resting = mover.pending.now() < self.next_plan
                 && mover.pending.brokers_changed_at() < self.rested_at;
             if !is_asked && (is_resting || revision.is_some() && revision == self.found_even_at) {
@@ -169,12 +170,12 @@ impl Balancer {
 
     /// Whether [`Self::plan_a_slice`] has anything to do.
     pub fn is_planning(&self) -> bool {
-        matches!(self.forecast, Some(Forecast::Making(..)))
+        self.forecast.as_ref().is_some_and(|it| it.made_at().is_none())
             || self.work.as_ref().is_some_and(|it| it.planning.is_some())
     }
 
     pub fn plan_a_slice(&mut self, pending: &PendingImage) {
-        if let Some(forecast @ Forecast::Making(..)) = &mut self.forecast {
+        if let Some(forecast) = self.forecast.as_mut().filter(|it| it.made_at().is_none()) {
             forecast.advance(pending.now(), &mut self.meters);
         } else if let Some(work) = &mut self.work
             && let Some(planning) = &mut work.planning
@@ -193,12 +194,11 @@ impl Balancer {
     pub fn forecast(&mut self, pending: &PendingImage) -> Option<Plan> {
         if self.forecast.is_none() {
             let forecast = self.forecast.insert(Forecast::begin(pending));
-            (0..SLICES_AWAITED).for_each(|_| forecast.advance(pending.now(), &mut self.meters));
+            let is_small = pending.index().partitions <= MOST_PARTITIONS_AWAITED;
+            let slices = if is_small { SLICES_AWAITED } else { 0 };
+            (0..slices).for_each(|_| forecast.advance(pending.now(), &mut self.meters));
         }
-        match self.forecast.take_if(|it| matches!(it, Forecast::Made(..)))? {
-            Forecast::Made(_, plan) => Some(plan),
-            Forecast::Making(..) => None,
-        }
+        self.forecast.take_if(|it| it.made_at().is_some()).map(Forecast::into_plan)
     }
 
     /// A plan counts on the preferred replicas, so they need not wait as they do after a failure.

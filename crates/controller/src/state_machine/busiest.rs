@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::{Map, NodeId, TopicId};
+use hawser_model::{Map, TopicId};
 use hawser_protocol::peer::admin::{BrokerLoad, Place};
 use hawser_protocol::peer::control::Traffic;
 use hawser_protocol::peer::status_query::{Busiest, PartitionLoad};
@@ -10,6 +10,7 @@ use hawser_protocol::peer::status_query::{Busiest, PartitionLoad};
 use super::index::place;
 use super::pending::PendingImage;
 use super::placement::usable_brokers;
+use super::repair::places_of;
 use super::traffic::Meters;
 
 /// So many partitions are named for their bytes, and so many of the others for their batches.
@@ -18,11 +19,9 @@ const MOST_NAMED: usize = 100;
 const HOT_PERCENT: u64 = 115;
 const LEAST_HOT_BYTES: u64 = 1 << 20;
 
+/// Each disk's part of its broker's load.
 #[derive(Default)]
-pub struct LoadTally {
-    brokers: Map<NodeId, BrokerLoad>,
-    written: Map<Place, u64>,
-}
+pub struct LoadTally(Map<Place, BrokerLoad>);
 
 impl LoadTally {
     /// The first place is the leader's. What followers serve is taken to be divided evenly among them.
@@ -34,7 +33,7 @@ impl LoadTally {
     ) {
         let followers = places.len() as u64 - 1;
         for (slot, place) in places.enumerate() {
-            let load = self.brokers.entry(place.broker).or_default();
+            let load = self.0.entry(place).or_default();
             if slot == 0 {
                 load.leaders += 1;
                 load.batches += traffic.batches;
@@ -46,19 +45,26 @@ impl LoadTally {
             load.replicas += 1;
             load.log_bytes += bytes;
             load.written += traffic.bytes_in;
-            *self.written.entry(place).or_default() += traffic.bytes_in;
         }
     }
 
     /// One for each registered broker, by id.
     pub fn of_brokers(&self, pending: &PendingImage) -> impl Iterator<Item = BrokerLoad> {
         pending.cluster().brokers().map(|it| {
-            let disks = it
-                .disks
-                .keys()
-                .filter_map(|&disk| self.written.get(&Place { broker: it.id, disk }));
-            let load = self.brokers.get(&it.id).copied().unwrap_or_default();
-            BrokerLoad { broker: it.id, busiest_disk: disks.copied().max().unwrap_or(0), ..load }
+            let disks = places_of(it).filter_map(|place| self.0.get(&place));
+            disks.fold(BrokerLoad { broker: it.id, ..BrokerLoad::default() }, |sum, disk| {
+                BrokerLoad {
+                    broker: sum.broker,
+                    leaders: sum.leaders + disk.leaders,
+                    replicas: sum.replicas + disk.replicas,
+                    log_bytes: sum.log_bytes + disk.log_bytes,
+                    batches: sum.batches + disk.batches,
+                    bytes_in: sum.bytes_in + disk.bytes_in,
+                    bytes_out: sum.bytes_out + disk.bytes_out,
+                    written: sum.written + disk.written,
+                    busiest_disk: sum.busiest_disk.max(disk.written),
+                }
+            })
         })
     }
 }
@@ -73,17 +79,25 @@ pub fn busiest(pending: &PendingImage, meters: &Meters, topic: Option<&str>) -> 
     let (cluster, index) = (pending.cluster(), pending.index());
     let only: Option<Option<TopicId>> = topic.map(|name| cluster.topic_named(name).map(|it| it.id));
     let (mut tally, mut busy, mut all_led) = (LoadTally::default(), Vec::new(), 0);
-    for id in meters.busy() {
-        let (Some(partition), traffic) = (cluster.partition(id), meters.recent(id)) else {
-            continue;
-        };
+    for (id, traffic) in meters.all_recent(..) {
         all_led += traffic.bytes_in + traffic.bytes_out;
-        if traffic != Traffic::default() && only.is_none_or(|it| it == Some(id.topic)) {
+        if traffic != Traffic::default()
+            && only.is_none_or(|it| it == Some(id.topic))
+            && let Some(partition) = cluster.partition(id)
+        {
             let replicas = &partition.replicas;
             let leader =
                 replicas.iter().position(|it| Some(it.id) == partition.leader).unwrap_or(0);
-            let places =
-                (0..replicas.len()).map(|it| place(&replicas[(leader + it) % replicas.len()]));
+            let swapped = |it| {
+                if it == 0 {
+                    leader
+                } else if it == leader {
+                    0
+                } else {
+                    it
+                }
+            };
+            let places = (0..replicas.len()).map(|it| place(&replicas[swapped(it)]));
             tally.add(places, traffic, 0);
             busy.push((id, traffic));
         }

@@ -8,10 +8,12 @@
 //! A partition without traffic costs neither time nor memory. A burst of up to a minute changes no
 //! [lasting](Meters::lasting) rate, once the controller has been active for three.
 
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, Map, PartitionId};
+use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::control::{ReplicaReport, Traffic};
 
 const WINDOW: Duration = Duration::from_secs(20);
@@ -32,16 +34,17 @@ type Counts = [f32; 4];
 pub struct Meters {
     began: Instant,
     now: Instant,
-    meters: Map<PartitionId, Meter>,
+    /// In the order in which the planner reads them.
+    meters: BTreeMap<PartitionId, Meter>,
     /// The highest lasting rates of this era, and of the one before.
-    peaks: [Map<PartitionId, Peak>; 2],
+    peaks: [BTreeMap<PartitionId, Peak>; 2],
 }
 
 struct Meter {
     /// The number of the last window that had traffic.
     latest: usize,
     /// Indexed by a window's number, modulo the length.
-    counts: Box<[Counts; WINDOWS + 1]>,
+    counts: [Counts; WINDOWS + 1],
 }
 
 /// The most bytes a second that a partition has taken, and that its leader has taken and served.
@@ -53,7 +56,7 @@ pub struct Peak {
 
 impl Meters {
     pub fn new(now: Instant) -> Self {
-        Self { began: now, now, meters: Map::default(), peaks: Default::default() }
+        Self { began: now, now, meters: BTreeMap::new(), peaks: Default::default() }
     }
 
     pub fn advance(&mut self, now: Instant) {
@@ -80,7 +83,7 @@ impl Meters {
             return;
         }
         let current = self.number_of(WINDOW);
-        let new = || Meter { latest: current, counts: Box::default() };
+        let new = || Meter { latest: current, counts: Default::default() };
         let Meter { latest, counts } = self.meters.entry(id).or_insert_with(new);
         for begun in std::mem::replace(latest, current) + 1..=current {
             counts[begun % (WINDOWS + 1)] = Counts::default();
@@ -91,18 +94,26 @@ impl Meters {
         *sums = sum([*sums, more].into_iter());
     }
 
-    /// The partitions that have had traffic lately, in no particular order.
-    pub fn busy(&self) -> impl ExactSizeIterator<Item = PartitionId> {
-        self.meters.keys().copied()
+    pub fn is_quiet(&self) -> bool {
+        self.meters.is_empty()
     }
 
     /// The traffic in a second, on average over about the last minute.
     pub fn recent(&self, id: PartitionId) -> Traffic {
-        let Some(meter) = self.meters.get(&id) else { return Traffic::default() };
+        self.all_recent(id..=id).next().map(|it| it.1).unwrap_or_default()
+    }
+
+    /// The same for each of these partitions that has had any lately.
+    pub fn all_recent(
+        &self,
+        ids: impl RangeBounds<PartitionId>,
+    ) -> impl Iterator<Item = (PartitionId, Traffic)> {
         let current = self.number_of(WINDOW);
         let first = current.saturating_sub(RECENT_WINDOWS);
-        let span = self.now - (self.began + WINDOW * first as u32);
-        rate(sum((first..=current).map(|it| meter.window(it))), span.max(Duration::from_secs(1)))
+        let span = (self.now - (self.began + WINDOW * first as u32)).as_secs_f32().max(1.0);
+        let recent =
+            move |meter: &Meter| rate(sum((first..=current).map(|it| meter.window(it))), span);
+        self.meters.range(ids).map(move |(&id, meter)| (id, recent(meter)))
     }
 
     /// The traffic in a second, as it has been for most of the last three minutes.
@@ -120,7 +131,7 @@ impl Meters {
         // One window alone would be off by a report, and alike for all partitions of a broker.
         let usual = median / OUTLIER_RATIO..=median * OUTLIER_RATIO;
         let usual = windows.filter(|it| usual.contains(&cost(it)));
-        rate(sum(usual.clone()), WINDOW * usual.count() as u32)
+        rate(sum(usual.clone()), WINDOW.as_secs_f32() * usual.count() as f32)
     }
 
     /// Notes the lasting rate, and returns the highest that has been noted in the last days.
@@ -149,9 +160,9 @@ fn sum(all: impl Iterator<Item = Counts>) -> Counts {
     all.fold(Counts::default(), |sums, more| std::array::from_fn(|it| sums[it] + more[it]))
 }
 
-fn rate(counts: Counts, span: Duration) -> Traffic {
+fn rate(counts: Counts, seconds: f32) -> Traffic {
     let [batches, bytes_in, bytes_out, followers_bytes_out] =
-        counts.map(|it| (it / span.as_secs_f32()).round() as u64);
+        counts.map(|it| (it / seconds + 0.5) as u64);
     Traffic { batches, bytes_in, bytes_out, followers_bytes_out }
 }
 
@@ -190,7 +201,7 @@ mod tests {
         meters.peak(ID, meters.lasting(ID));
 
         write(&mut meters, 220, 0);
-        assert_eq!((meters.busy().len(), meters.lasting(ID)), (0, Traffic::default()));
+        assert_eq!((meters.is_quiet(), meters.lasting(ID)), (true, Traffic::default()));
         for peak in [1000.0, 0.0] {
             meters.advance(meters.now + PEAK_ERA);
             assert_eq!(meters.peak(ID, Traffic::default()).written, peak);

@@ -28,6 +28,8 @@ use super::{Connection, Login, Resource, http, id_of, name_of};
 
 /// How long an operation is repeated while a new active controller waits for the brokers' reports.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The plan of a rebalance takes a few seconds for 120,000 partitions.
+const PLANNING_TIMEOUT: Duration = Duration::from_secs(120);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// The options that every command which talks to a cluster takes.
@@ -242,6 +244,8 @@ impl Target {
     }
 
     pub fn operate(&self, operation: Operation, dry_run: bool) -> Result<Plan> {
+        let timeout =
+            if operation == Operation::Rebalance { PLANNING_TIMEOUT } else { LOADING_TIMEOUT };
         let request = Request::Operate { operations: vec![operation], dry_run };
         let began = Instant::now();
         loop {
@@ -255,7 +259,7 @@ impl Target {
                 Err(rejection) => rejection,
             };
             let is_loading = rejection.code == ErrorCode::CoordinatorLoadInProgress.code();
-            ensure!(is_loading && began.elapsed() < LOADING_TIMEOUT, "{}", rejection.message);
+            ensure!(is_loading && began.elapsed() < timeout, "{}", rejection.message);
             std::thread::sleep(ASK_AGAIN_AFTER);
         }
     }

@@ -17,34 +17,83 @@ use crate::state_machine::traffic::Meters;
 /// A forecast lists this many moves at most, so that it does not hold up a failover.
 pub const LONGEST_FORECAST: usize = 1000;
 const MOST_HOT_NAMED: usize = 10;
+const ADDED_PER_SLICE: usize = 20_000;
+/// Each of these may copy a topic's metadata.
+const URGENT_MOVES_PER_SLICE: usize = 24;
 
-pub enum Forecast {
-    /// On a copy of the state, in which the more urgent moves have been started.
-    Making(Box<PendingImage>, Planning, Plan),
-    Made(Instant, Plan),
+/// It is made on a copy of the state, a slice at a time.
+pub struct Forecast {
+    copy: PendingImage,
+    stage: Stage,
+    plan: Plan,
+}
+
+enum Stage {
+    /// The moves for racks and for disks that are filling up, which come first.
+    Urgent {
+        next_to_spread: PartitionId,
+    },
+    Planning(Planning),
+    /// The loads are added up from this partition on.
+    Adding(Box<Planner>, usize, [LoadTally; 2]),
+    Made(Instant),
 }
 
 impl Forecast {
     pub fn begin(pending: &PendingImage) -> Self {
-        let mut copy = Box::new(pending.clone());
-        let mut mover = Mover::new(&mut copy, Queue::Unlimited);
-        restore_spread(&mut mover, PartitionId::default(), LONGEST_FORECAST);
-        relieve_filling_disks(&mut mover, LONGEST_FORECAST);
-        let urgent = plan_of(mover.pending, &mover.started);
-        let planning = Planning::begin(&copy, true);
-        Self::Making(copy, planning, urgent)
+        let stage = Stage::Urgent { next_to_spread: PartitionId::default() };
+        Self { copy: pending.clone(), stage, plan: Plan::default() }
+    }
+
+    pub fn made_at(&self) -> Option<Instant> {
+        if let Stage::Made(at) = self.stage { Some(at) } else { None }
+    }
+
+    pub fn into_plan(self) -> Plan {
+        self.plan
     }
 
     pub fn advance(&mut self, now: Instant, meters: &mut Meters) {
-        if let Self::Making(copy, planning, urgent) = self
-            && let Some(planner) = planning.advance(copy, meters)
-        {
-            *self = Self::Made(now, describe(copy, planner, std::mem::take(urgent)));
+        let Self { copy, stage, plan } = self;
+        match stage {
+            Stage::Urgent { next_to_spread } => {
+                let mut mover = Mover::new(copy, Queue::Unlimited);
+                *next_to_spread =
+                    restore_spread(&mut mover, *next_to_spread, URGENT_MOVES_PER_SLICE);
+                relieve_filling_disks(&mut mover, URGENT_MOVES_PER_SLICE);
+                plan.moves.extend(plan_of(mover.pending, &mover.started).moves);
+                if mover.started.len() < URGENT_MOVES_PER_SLICE
+                    || plan.moves.len() >= LONGEST_FORECAST
+                {
+                    *stage = Stage::Planning(Planning::begin(copy, true));
+                }
+            }
+            Stage::Planning(planning) => {
+                if let Some(planner) = planning.advance(copy, meters) {
+                    *stage = Stage::Adding(planner, 0, Default::default());
+                }
+            }
+            Stage::Adding(planner, next, [before, after])
+                if *next < planner.layout.partitions.len() =>
+            {
+                let layout = &planner.layout;
+                for it in layout.partitions[*next..].iter().take(ADDED_PER_SLICE) {
+                    before.add(layout.places_before(it), it.traffic, it.bytes);
+                    after.add(layout.places_after(it), it.traffic, it.bytes);
+                }
+                *next += ADDED_PER_SLICE;
+            }
+            Stage::Adding(planner, _, [before, after]) => {
+                plan.loads = before.of_brokers(copy).zip(after.of_brokers(copy)).collect();
+                describe(copy, planner, plan);
+                *stage = Stage::Made(now);
+            }
+            Stage::Made(_) => {}
         }
     }
 }
 
-fn describe(pending: &PendingImage, planner: &Planner, mut plan: Plan) -> Plan {
+fn describe(pending: &PendingImage, planner: &Planner, plan: &mut Plan) {
     let (layout, changes) = (&planner.layout, changes_in(&planner.layout));
     let planned = |it: &Change| PlannedMove {
         topic: pending.topic_name(it.id).to_owned(),
@@ -62,13 +111,6 @@ fn describe(pending: &PendingImage, planner: &Planner, mut plan: Plan) -> Plan {
     plan.moves.extend(moves.take(room).map(planned));
     plan.leader_changes =
         changes.iter().filter(|it| it.from[0].broker != it.to[0].broker).count() as u32;
-
-    let [mut before, mut after] = [(); 2].map(|()| LoadTally::default());
-    for it in &layout.partitions {
-        before.add(layout.places_before(it), it.traffic, it.bytes);
-        after.add(layout.places_after(it), it.traffic, it.bytes);
-    }
-    plan.loads = before.of_brokers(pending).zip(after.of_brokers(pending)).collect();
 
     let led =
         layout.partitions.iter().map(|it| (it.traffic.bytes_in + it.traffic.bytes_out, it.id));
@@ -88,5 +130,4 @@ fn describe(pending: &PendingImage, planner: &Planner, mut plan: Plan) -> Plan {
     if all >= LONGEST_FORECAST || planner.is_cut_short() {
         plan.remarks.push(format!("these are only the first of the moves, of at least {all}"));
     }
-    plan
 }

@@ -46,7 +46,8 @@ impl Tolerance {
 
     /// For a bin that is being filled or emptied anyway, and should not be left just within the thresholds.
     pub fn closer(self) -> Self {
-        Self { traffic: Self::ASKED.traffic, other_traffic: Self::ASKED.other_traffic, ..self }
+        let Self { traffic, other_traffic, count, .. } = Self::ASKED;
+        Self { traffic, other_traffic, count, ..self }
     }
 }
 

@@ -59,9 +59,10 @@ pub struct Disk {
     pub is_open: bool,
     /// One that is away, or slow, keeps its share, so that its absence moves nothing else.
     pub has_share: bool,
-    pub used_bytes: i128,
+    pub used_bytes: i64,
     /// 0 if that is unknown.
-    pub total_bytes: i128,
+    pub total_bytes: u64,
+    /// In ascending order, and so by topic.
     pub replicas: Vec<usize>,
 }
 
@@ -90,8 +91,6 @@ pub struct Replica {
     pub disk: usize,
     /// Where it is before any step, and before the move that is under way.
     pub origin: usize,
-    /// Its position in its disk's list.
-    pub slot: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -125,10 +124,9 @@ impl Partition {
 }
 
 impl Disk {
-    fn percent_with(&self, more_bytes: u64) -> i128 {
-        let percent =
-            (self.used_bytes + more_bytes as i128).checked_div((self.total_bytes + 99) / 100);
-        percent.unwrap_or(0)
+    fn percent_with(&self, more_bytes: u64) -> u64 {
+        let used = self.used_bytes.saturating_add(more_bytes as i64).max(0) as u64;
+        used.checked_div(self.total_bytes.div_ceil(100)).unwrap_or(0)
     }
 }
 
@@ -190,6 +188,21 @@ impl Layout {
         if level == Level::Disks { bin..bin + 1 } else { self.brokers[bin].disks.clone() }
     }
 
+    /// The replicas of one topic, or of all, on each of a bin's disks.
+    pub fn replicas_in(
+        &self,
+        level: Level,
+        bin: usize,
+        topic: Option<usize>,
+    ) -> impl Iterator<Item = &[usize]> {
+        let wanted = topic.map_or(0..usize::MAX, |it| self.topics[it].replicas.clone());
+        self.disks[self.disks_of(level, bin)].iter().map(move |Disk { replicas, .. }| {
+            let [first, end] =
+                [wanted.start, wanted.end].map(|at| replicas.partition_point(|&it| it < at));
+            &replicas[first..end]
+        })
+    }
+
     pub fn is_open(&self, level: Level, bin: usize) -> bool {
         self.disks[self.disks_of(level, bin)].iter().any(|it| it.is_open)
     }
@@ -224,7 +237,7 @@ impl Layout {
         let percent = target.percent_with(self.partition_of(replica).bytes);
         target.is_open
             && target.place != source.place
-            && (percent < COMFORTABLE_PERCENT as i128 || percent <= source.percent_with(0))
+            && (percent < COMFORTABLE_PERCENT || percent <= source.percent_with(0))
     }
 
     /// The part that concerns its broker.
@@ -342,8 +355,8 @@ impl Layout {
                 self.count_replica(replica, replicas.clone(), -1);
                 let from = std::mem::replace(&mut self.replicas[replica].disk, to);
                 self.count_replica(replica, replicas, 1);
-                self.disks[from].used_bytes -= bytes as i128;
-                self.disks[to].used_bytes += bytes as i128;
+                self.disks[from].used_bytes -= bytes as i64;
+                self.disks[to].used_bytes += bytes as i64;
                 Step::Move { replica, to: from }
             }
         };
@@ -358,17 +371,14 @@ impl Layout {
 
     /// `beside` are the partition's replicas that are counted.
     fn count_replica(&mut self, replica: usize, beside: Range<usize>, sign: i32) {
-        let (Replica { partition, disk, slot, .. }, own) =
+        let (Replica { partition, disk, .. }, own) =
             (self.replicas[replica], self.broker_of(replica));
         self.count_in(Level::Brokers, own, partition, sign);
         self.count_in(Level::Disks, disk, partition, sign);
         let listed = &mut self.disks[disk].replicas;
-        if sign > 0 {
-            self.replicas[replica].slot = listed.len();
-            listed.push(replica);
-        } else {
-            listed.swap_remove(slot);
-            listed.get(slot).inspect(|&&it| self.replicas[it].slot = slot);
+        match listed.binary_search(&replica) {
+            Ok(position) => _ = listed.remove(position),
+            Err(position) => listed.insert(position, replica),
         }
         for other in beside.filter(|&it| it != replica) {
             let other = self.broker_of(other);

@@ -9,8 +9,9 @@ const HEAVIEST: usize = 64;
 const SAMPLED: usize = 256;
 /// A step for a partition that is resting costs this many times as much.
 const RESTING_COST: f64 = 100.0;
-/// Work is counted in replicas looked at. Weighing a step for one disk takes as long as this many.
-const WORK_PER_OFFER: u64 = 8;
+/// The work of looking at a replica, and of weighing a step for one disk.
+const WORK_PER_REPLICA: u64 = 10;
+const WORK_PER_OFFER: u64 = 10;
 
 /// Which partitions may be offered.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,27 +52,17 @@ pub fn offers(
     work: &mut u64,
 ) -> Vec<Offer> {
     let bin = from.or(to).expect("one bin is given");
-    let disks = layout.disks_of(level, bin);
-    let listed = layout.disks[disks.clone()].iter().map(|it| &it.replicas);
-    let count = listed.clone().map(Vec::len).sum();
-    let here: Vec<_> = match measure {
-        Measure::Topic(topic) if layout.topics[topic].replicas.len() < count => {
-            *work += layout.topics[topic].replicas.len() as u64;
-            let of_topic = layout.topics[topic].replicas.clone();
-            of_topic.filter(|&it| disks.contains(&layout.replicas[it].disk)).collect()
-        }
-        _ => {
-            *work += count as u64;
-            listed.flatten().copied().collect()
-        }
-    };
+    let topic = if let Measure::Topic(topic) = measure { Some(topic) } else { None };
+    let here = layout
+        .replicas_in(level, bin, topic)
+        .inspect(|it| *work += WORK_PER_REPLICA * (2 + it.len() as u64));
     let mut found = Vec::new();
-    for replica in here {
+    for &replica in here.flatten() {
         let partition = layout.partition_of(replica);
         let load = partition.load(level);
         let weight = match measure {
             Measure::Of(resource) => load[resource as usize],
-            Measure::Topic(topic) => f64::from(partition.topic == topic),
+            Measure::Topic(_) => 1.0,
         };
         let source = if level == Level::Leaders { layout.broker_of(partition.leader) } else { bin };
         if weight == 0.0 || !partition.is_movable || layout.bins(level).is_filled_by(source, load) {

@@ -21,10 +21,11 @@ use super::offers::{Choice, Offer, offers, ranked};
 const ROUNDS: usize = 3;
 /// A plan stops here, and the rest is left to the next.
 const MOST_STEPS: usize = 30_000;
-/// Bounds the work on one measure at one level, for a cluster whose racks or pins leave many goals out of reach.
-const MOST_WORK_PER_SWEEP: u64 = 100_000_000;
-/// A goal is given up after this much work without a step.
-const MOST_IDLE_WORK: u64 = 1_000_000;
+/// The work on one measure at one level ends when this much of it has led to no step. Racks, peers or
+/// pins may leave thousands of goals out of reach.
+const MOST_WASTE_PER_SWEEP: u64 = 15_000_000;
+/// A goal is given up after this much work in a row without a step.
+const MOST_IDLE_WORK: u64 = 6_000_000;
 /// A disk is paired with those of its own broker, and with so many others.
 const OTHER_DISKS: usize = 32;
 /// A pairing goes on until the partner has come to its share, or has changed by this fraction of it.
@@ -33,6 +34,9 @@ const PAIRING_SHARE: f64 = 0.02;
 const EXCHANGES_TRIED: usize = 6;
 /// An exchange moves two loads, which is not worth it for less than this fraction of a share.
 const LEAST_EXCHANGED: f64 = 0.005;
+/// Where a bin has more replicas or leaders than this, each weighs so little that counts need no exchange.
+const MOST_EXCHANGED_COUNT: f64 = 200.0;
+/// A bin with this much more than its share of the bytes is relieved by any means.
 const GRAVE_OVERLOAD: f64 = 0.13;
 /// A smaller gain may be an error of rounding.
 const LEAST_GAIN: f64 = 1e-12;
@@ -50,9 +54,9 @@ pub struct Planner {
     recounted: Set<(Level, usize)>,
     /// What undoes each step so far.
     undo: Vec<Step>,
-    /// Counted in replicas looked at.
+    /// In units of about 10 ns.
     work: u64,
-    sweep_began: u64,
+    wasted_in_sweep: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +71,7 @@ struct Job {
     goal: Goal,
     began: Standing,
     steps_before: usize,
+    work_before: u64,
     /// The bins that have not yet failed to help.
     partners: Vec<usize>,
     /// How many have failed in a row, and the work that was done before them.
@@ -82,16 +87,18 @@ impl Planner {
         let mut sweeps = vec![Sweep::LeaderRack(0)];
         sweeps.extend(over(Leaders, &[Bytes]));
         for _ in 0..ROUNDS {
-            sweeps.push(topics(Brokers));
-            sweeps.extend(over(Brokers, &[Count]).chain(over(Disks, &[Count])));
+            // Making up a broker's count spreads the topics too, and leaves little for the many goals of those.
+            sweeps.extend(
+                over(Brokers, &[Count]).chain([topics(Brokers)]).chain(over(Disks, &[Count])),
+            );
             // What evens out the disks mostly does so for their brokers too, but not the reverse.
             sweeps.extend(over(Disks, &[Bytes]).chain(over(Brokers, &[Bytes, Batches, Reads])));
             sweeps.extend(over(Disks, &[Space]).chain(over(Brokers, &[Space])));
         }
         sweeps.push(Sweep::LeaderRack(0));
         for _ in 0..ROUNDS {
-            sweeps.push(topics(Leaders));
-            sweeps.extend(over(Leaders, &[Count, Batches, Bytes]));
+            sweeps.extend(over(Leaders, &[Count]).chain([topics(Leaders)]));
+            sweeps.extend(over(Leaders, &[Batches, Bytes]));
         }
         sweeps.reverse();
         let (goals, recounted, undo) = Default::default();
@@ -104,7 +111,7 @@ impl Planner {
             recounted,
             undo,
             work: 0,
-            sweep_began: 0,
+            wasted_in_sweep: 0,
         }
     }
 
@@ -139,7 +146,7 @@ impl Planner {
             Sweep::Over(level, measure) => (level, measure),
         };
         if matches!(measure, Measure::Of(_) | Measure::Topic(0)) {
-            self.sweep_began = self.work;
+            self.wasted_in_sweep = 0;
         }
         let layout = &self.layout;
         let mut bins = Vec::new();
@@ -158,7 +165,7 @@ impl Planner {
                 }
             }
         }
-        self.work += 2 * (1 + bins.len() as u64);
+        self.work += 10 * (1 + bins.len() as u64);
         let goals = bins.into_iter().map(|bin| Goal { level, measure, bin });
         self.goals = goals.filter(|&it| self.is_due(it)).collect();
         let distance = |it: &Goal| it.standing(layout).relative().abs();
@@ -174,7 +181,7 @@ impl Planner {
     }
 
     fn must_stop(&self) -> bool {
-        self.is_cut_short() || self.work - self.sweep_began > MOST_WORK_PER_SWEEP
+        self.is_cut_short() || self.wasted_in_sweep > MOST_WASTE_PER_SWEEP
     }
 
     fn has_overloaded_leader(&self) -> bool {
@@ -205,6 +212,7 @@ impl Planner {
 
     fn begin(&mut self, goal: Goal) -> Option<Job> {
         let (layout, Goal { level, bin, .. }) = (&self.layout, goal);
+        let work_before = self.work;
         if self.must_stop() || !self.is_due(goal) {
             return None;
         }
@@ -213,16 +221,26 @@ impl Planner {
             Leaders => layout.brokers[bin].peers.keys().copied().collect(),
             Brokers | Disks => (0..layout.bins(level).count()).collect(),
         };
+        self.work += 10 * partners.len() as u64;
         partners.retain(|&it| it != bin && layout.is_open(level, it));
-        self.work += 8 * partners.len() as u64;
-        if level == Disks {
+        let most =
+            layout.brokers[layout.disks[layout.disks_of(level, bin).start].broker].disks.len()
+                + OTHER_DISKS;
+        if level == Disks && partners.len() > most {
             let is_own = |it: usize| layout.disks[it].broker == layout.disks[bin].broker;
-            let rank =
-                |it: usize| if is_own(it) { f64::MAX } else { promise(layout, goal, began, it) };
-            partners.sort_by(|&a, &b| rank(b).total_cmp(&rank(a)));
-            partners.truncate(layout.brokers[layout.disks[bin].broker].disks.len() + OTHER_DISKS);
+            let rank = |it| if is_own(it) { f64::MAX } else { promise(layout, goal, began, it) };
+            let mut ranked = Vec::from_iter(partners.iter().map(|&it| (rank(it), it)));
+            ranked.select_nth_unstable_by(most, |a, b| b.0.total_cmp(&a.0));
+            partners = ranked[..most].iter().map(|it| it.1).collect();
         }
-        Some(Job { goal, began, steps_before: self.undo.len(), partners, failures: (0, self.work) })
+        Some(Job {
+            goal,
+            began,
+            steps_before: self.undo.len(),
+            work_before,
+            partners,
+            failures: (0, self.work),
+        })
     }
 
     /// Pairs the job's bin with one partner. Returns the job unless it is over.
@@ -230,16 +248,18 @@ impl Planner {
         let Job { goal, began, .. } = job;
         let promises = job.partners.iter().map(|&it| promise(&self.layout, goal, began, it));
         let best = promises.enumerate().max_by(|a, b| a.1.total_cmp(&b.1));
-        self.work += 2 * job.partners.len() as u64;
+        self.work += 8 * job.partners.len() as u64;
         let goes_on = !goal.is_met(&self.layout, self.tolerance, began)
             && !self.must_stop()
             && self.work - job.failures.1 < MOST_IDLE_WORK;
         let Some((position, _)) = best.filter(|&(_, promise)| goes_on && promise > 0.0) else {
             if !goal.has_progressed(&self.layout, self.tolerance, began) {
                 self.take_back(job.steps_before);
+                job.failures.1 = job.work_before;
             } else if goal.is_count() {
                 self.recounted.insert((goal.level, goal.bin));
             }
+            self.wasted_in_sweep += self.work - job.failures.1;
             return None;
         };
         let (partner, before) = (job.partners[position], self.undo.len());
@@ -248,7 +268,9 @@ impl Planner {
         let found = offers(&self.layout, (goal, choice), pair.map(Some), &mut self.work);
         let found = ranked(&self.layout, goal, &found);
         self.take_steps(&job, Goal { bin: partner, ..goal }, &found);
-        if self.undo.len() == before && job.failures.0 < EXCHANGES_TRIED {
+        let is_coarse = !goal.is_count()
+            || self.layout.bins(goal.level).share(goal.bin, Count) <= MOST_EXCHANGED_COUNT;
+        if self.undo.len() == before && is_coarse && job.failures.0 < EXCHANGES_TRIED {
             let spread = found.iter().step_by(found.len().div_ceil(EXCHANGES_TRIED).max(1));
             _ = spread.into_iter().any(|&first| self.exchange((goal, choice), pair, first));
         }
@@ -267,7 +289,7 @@ impl Planner {
         let to = if side > 0.0 { partner.bin } else { goal.bin };
         let choice = self.choice(goal, to);
         for offer in offers {
-            self.work += WORK_PER_STEP;
+            self.work += 2 * WORK_PER_STEP;
             let is_gain = |&it: &Step| self.layout.gain(it).total > LEAST_GAIN;
             let Some(step) = offer.step(&self.layout).filter(is_gain) else { continue };
             let (distance, has_new_peers) =
@@ -357,5 +379,7 @@ impl Planner {
 fn promise(layout: &Layout, goal: Goal, began: Standing, partner: usize) -> f64 {
     let [own, other] =
         [goal.bin, partner].map(|bin| Goal { bin, ..goal }.standing(layout).relative());
-    (own - other) * began.excess.signum()
+    // Of a count, one that goes to a bin with just one fewer gains nothing.
+    let least = if goal.is_count() { 1.0 / began.scale } else { 0.0 };
+    (own - other) * began.excess.signum() - least * 1.001
 }

@@ -19,14 +19,15 @@ use crate::state_machine::repair::places_of;
 use crate::state_machine::traffic::Meters;
 
 /// In the planner's unit of work. It takes about 5 ms.
-const WORK_PER_SLICE: u64 = 1_000_000;
-const WORK_PER_PARTITION: u64 = 100;
+const WORK_PER_SLICE: u64 = 500_000;
+const WORK_PER_PARTITION: u64 = 125;
 const PARTITIONS_PER_SLICE: usize = (WORK_PER_SLICE / WORK_PER_PARTITION) as usize;
 
 /// A plan in the making.
 pub enum Planning {
     Reading(Box<Survey>),
-    Searching(Box<Planner>),
+    /// `None` once it has been handed over.
+    Searching(Option<Box<Planner>>),
 }
 
 pub struct Survey {
@@ -47,17 +48,17 @@ impl Planning {
     }
 
     /// Does one slice of the work, and returns the planner once it has made its plan.
-    pub fn advance(&mut self, pending: &PendingImage, meters: &mut Meters) -> Option<&Planner> {
+    pub fn advance(&mut self, pending: &PendingImage, meters: &mut Meters) -> Option<Box<Planner>> {
         if let Self::Reading(survey) = self {
             if !survey.advance(pending, meters) {
                 return None;
             }
             let tolerance = if survey.is_asked { Tolerance::ASKED } else { Tolerance::UNASKED };
             let layout = std::mem::take(&mut survey.layout);
-            *self = Self::Searching(Box::new(Planner::new(layout, tolerance)));
+            *self = Self::Searching(Some(Box::new(Planner::new(layout, tolerance))));
         }
         let Self::Searching(planner) = self else { return None };
-        planner.advance(WORK_PER_SLICE).then_some(planner)
+        planner.take_if(|it| it.advance(WORK_PER_SLICE))
     }
 }
 
@@ -129,7 +130,7 @@ impl Survey {
         let replica = |slot: usize| {
             let disk = disk_of(moving.map_or(it.replicas[slot].id, |it| it.target[slot]))?;
             let origin = moving.and_then(|it| disk_of(*it.original.get(slot)?)).unwrap_or(disk);
-            Some(Replica { partition: number, disk, origin, slot: 0 })
+            Some(Replica { partition: number, disk, origin })
         };
         layout.replicas.extend((0..count).map_while(replica));
         if layout.replicas.len() < first + count {
@@ -175,8 +176,8 @@ fn disk(pending: &PendingImage, place: Place, broker: usize) -> Disk {
         broker,
         is_open,
         has_share: is_open || stays && !pending.index().disk(place).partitions.is_empty(),
-        used_bytes: space.map_or(0, |it| it.total_bytes.saturating_sub(it.free_bytes).into()),
-        total_bytes: space.map_or(0, |it| it.total_bytes.into()),
+        used_bytes: space.map_or(0, |it| it.total_bytes.saturating_sub(it.free_bytes) as i64),
+        total_bytes: space.map_or(0, |it| it.total_bytes),
         replicas: Vec::new(),
     }
 }
