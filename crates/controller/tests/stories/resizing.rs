@@ -58,14 +58,16 @@ fn a_replication_factor_that_some_partition_cannot_have_changes_none() {
     let topic = partitions[0].topic;
     world.kill(D);
     world.run_for(seconds(2));
-    let position = world.cluster().position;
+    let states =
+        |world: &World| Vec::from_iter(partitions.iter().map(|&id| world.partition(id).clone()));
+    let before = states(&world);
 
     let mut refusal =
         |factor| world.operate(Operation::SetReplicationFactor { topic, factor }).unwrap_err().code;
 
     assert_eq!([0, 5].map(&mut refusal), [ErrorCode::InvalidReplicationFactor.code(); 2]);
     assert_eq!(refusal(4), ErrorCode::InvalidReplicaAssignment.code());
-    assert_eq!(world.cluster().position, position);
+    assert_eq!(states(&world), before);
 }
 
 #[test]
