@@ -1,6 +1,6 @@
 # How long a round lasts
 
-Date: 2027-01-04. Status: current. First written with the code of commit 7bf8182.
+Date: 2027-01-04. Status: partly superseded by [one-clock.md](one-clock.md). First written with the code of commit 7bf8182.
 The losing design is in 23b516a, and 718f221 removed it.
 The command lines behind its figures were not recorded.
 

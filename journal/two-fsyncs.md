@@ -1,6 +1,6 @@
 # A group commit keeps two fsyncs, on blocks that exist
 
-2027-01-08. Current. It builds on [recovery-table.md](recovery-table.md).
+2027-01-08. Current, but zeros ahead are now [for smaller writes only](one-clock.md#where-the-bytes-went). It builds on [recovery-table.md](recovery-table.md).
 
 ## The problem
 
