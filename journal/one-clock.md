@@ -86,7 +86,7 @@ The draft has a name of its own, so that nothing takes it for the journal's newe
 | no cap, and a pause of 15 to 60 ms in every other 100 | 23, 71, 85 | 1.5, 51, 65 |
 | in each | 26, 75, 87 | 1.9, 53, 59 |
 
-The models are in `storage/commits/cadence.rs`. No real capped volume has been timed with it.
+The models are in `storage/commits/cadence.rs`. On volumes of 300 operations a second (`speed tidewater-disk --device slow --rate 4883`) and a very busy machine, p99 was 141 and 107 for `b40d1411`, and 100 and 110 for `94242771`, which shows no difference. No quiet run was made.
 
 ## Where the bytes went
 

@@ -98,3 +98,17 @@ fn a_disk_that_runs_short_of_space_gives_its_draft_back() {
 
     assert_eq!([".next", ".next-outline"].map(|kind| rig.files(kind).len()), [0, 0]);
 }
+
+#[test]
+fn the_rest_of_a_sealed_file_is_erased_before_a_checkpoint_passes_it() {
+    let (mut rig, end) = with_draft();
+    let sealed = rig.files(".journal").pop().unwrap();
+    write_until_sealed(&mut rig, end);
+    let written_bytes = |rig: &Rig| rig.contents(&sealed).iter().rposition(|&it| it != 0);
+    let (before, checkpoint) = (written_bytes(&rig), rig.contents("a.checkpoint"));
+
+    rig.work(WorkQueue::Maintenance);
+
+    // At least its end mark has gone.
+    assert!(written_bytes(&rig) < before && rig.contents("a.checkpoint") == checkpoint);
+}
