@@ -20,7 +20,7 @@ use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Ended, Protocol};
 
-use super::state::{Call, Phase, State};
+use super::state::{Call, State};
 use crate::Granted;
 
 /// The request would undo a later one. This code is never sent: the broker closes the connection.
@@ -67,8 +67,6 @@ pub struct LateCalls {
     last_end: Option<End>,
     /// The connection that brought it. That is all that is left of it once the id has been dormant.
     pub ender: Option<u64>,
-    /// The connection that has opened the latest transaction, and has brought all its calls since.
-    opener: Option<u64>,
     /// The connection that has last added partitions.
     adder: Option<u64>,
     /// An InitProducerId on a connection that was opened before this may be an earlier try of the
@@ -146,14 +144,9 @@ impl LateCalls {
             {
                 return Err(NEEDS_PROBE);
             }
-            Call::Add { .. } => {
-                self.adder = own;
-                let opens = matches!(state.phase, Phase::Idle { .. });
-                (self.has_begun, self.opener) = (true, own.filter(|_| opens || self.opener == own));
-            }
+            Call::Add { .. } => (self.has_begun, self.adder) = (true, own),
             Call::End { producer, outcome, protocol } => {
-                self.opener = own.filter(|_| self.opener == own);
-                if (self.opener, protocol) == (None, Protocol::V1) {
+                if protocol == Protocol::V1 && self.adder != own {
                     state.last_repeatable_end =
                         Some(Ended { serial: state.serial, at: time.latest });
                 }

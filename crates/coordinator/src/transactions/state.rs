@@ -80,7 +80,7 @@ pub struct State {
     /// The producer ids that losses have taken out of use, and the last whose epochs ran out. Oldest first.
     pub retired: Vec<Retired>,
     pub phase: Phase,
-    /// The last EndTxn of this epoch that may have come on another connection than its transaction's other calls. Only
+    /// The last EndTxn of this epoch that may have come on another connection than the call before it. Only
     /// of such a one can a first try be left on its way.
     pub last_repeatable_end: Option<Ended>,
     /// The last abort of this epoch, if that is known. Only an aborted transaction can leave new records on their way.
