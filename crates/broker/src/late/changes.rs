@@ -10,17 +10,16 @@ use std::time::Duration;
 use hawser_model::Now;
 use hawser_protocol::peer::admin::{Reply, Request};
 
+use super::LEAST_TIMEOUT;
 use super::table::{Action, Conflict, Proven, look_up};
 use crate::env::Env;
 use crate::event::{Caller, Proof};
 use crate::view::View;
 use crate::waiter::{Change, Outcome, Sent, Waiter};
 
-/// A proof that is older than this was held up, as by a pause, and counts for nothing.
-const PROOF_LASTS: Duration = Duration::from_secs(2);
-
+/// An older proof was held up, as by a pause, and counts for nothing.
 pub fn is_fresh(view: &View, proven_at: Now) -> bool {
-    view.clock.most_time_since(proven_at) < PROOF_LASTS
+    view.clock.most_time_since(proven_at) < LEAST_TIMEOUT
 }
 
 /// Like [`Env::ask`]. The wait ends without a reply if the caller has gone, and with [`Reply::Overtaken`] if a

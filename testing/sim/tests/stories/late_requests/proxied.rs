@@ -118,6 +118,17 @@ fn a_request_that_was_held_back_with_it_does_not_make_a_late_retention_look_time
     assert!(set(&mut sim, &proxied, scans, BRIEF).is_err());
 }
 
+/// As when a task is cancelled, and its last clause restores the retention.
+#[test]
+fn a_retention_that_was_given_up_without_a_timeout_is_not_lowered_after_it_was_restored() {
+    let (mut sim, scans, _) = three_replicas();
+    configure(&mut sim, A, scans, WEEK.0, WEEK.1);
+    let [delayed, other] = [A, B].map(|it| sim.open_with_id(it, "aiokafka", 0));
+    set(&mut sim, &other, scans, WEEK).unwrap();
+
+    assert!(set(&mut sim, &delayed, scans, BRIEF).is_err());
+}
+
 #[test]
 fn a_late_retention_undoes_no_return_to_the_defaults() {
     let (mut sim, scans, _) = three_replicas();
