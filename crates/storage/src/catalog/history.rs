@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_model::Offset;
+use hawser_model::prefetch::prefetch;
 
 use super::transient::Transient;
 use crate::name::{FileId, JournalId};
@@ -105,6 +106,10 @@ impl History {
         let end = if range.is_empty() { first } else { range.end };
         let extents = self.extents.range(first..end);
         extents.map(|(&start, extent)| (start..extent.end, &*self.segments[&extent.segment]))
+    }
+
+    pub fn prefetch_last_extent(&self) {
+        self.extents.values().next_back().into_iter().for_each(prefetch);
     }
 
     /// The segment that ends at this offset, provided that its extent does too.

@@ -10,6 +10,7 @@
 //! assert. So only the journal's own thread can tell that any ever does.
 
 use hawser_model::ReplicaId;
+use hawser_model::prefetch::prefetch;
 
 use super::{Catalog, Illegal, Uncommitted};
 
@@ -17,6 +18,7 @@ use super::{Catalog, Illegal, Uncommitted};
 const MOST_BYTES: u64 = 512 << 10;
 /// Or once there are this many, so that the disk's lock is held only briefly.
 const MOST_BATCHES: usize = 512;
+const PREFETCHED_LOGS: usize = 16;
 
 #[derive(Default)]
 pub struct Unfiled {
@@ -58,12 +60,16 @@ impl Catalog {
         let Unfiled { mut batches, mut keys, .. } = std::mem::take(&mut self.unfiled);
         let was_busy = keys.len() > keys.capacity() / 4 && keys.capacity() <= 2 * MOST_BATCHES;
         keys.sort_unstable();
-        for own in keys.chunk_by(|a, b| a.0 == b.0) {
-            let (replica_id, first) = own[0];
-            let file = batches[first].as_ref().expect("it is filed once").0.position.file;
-            self.unsaved.entry(replica_id).or_insert(file);
-            let own = own.iter().filter_map(|&(_, place)| batches[place].take());
-            self.change_log(replica_id, |log, new| log.append_all(own, new))?;
+        let mut replicas = keys.chunk_by(|a, b| a.0 == b.0).peekable();
+        while replicas.peek().is_some() {
+            self.prefetch(replicas.clone().map(|own| own[0].0));
+            for own in replicas.by_ref().take(PREFETCHED_LOGS) {
+                let (replica_id, first) = own[0];
+                let file = batches[first].as_ref().expect("it is filed once").0.position.file;
+                self.unsaved.entry(replica_id).or_insert(file);
+                let own = own.iter().filter_map(|&(_, place)| batches[place].take());
+                self.change_log(replica_id, |log, new| log.append_all(own, new))?;
+            }
         }
         if was_busy {
             batches.clear();
@@ -71,5 +77,19 @@ impl Catalog {
             self.unfiled = Unfiled { batches, keys, bytes: 0 };
         }
         Ok(())
+    }
+
+    /// Asks for the memory of the first few logs together, so that the waits overlap.
+    fn prefetch(&self, replicas: impl Iterator<Item = ReplicaId>) {
+        let mut logs = [None; PREFETCHED_LOGS];
+        for (log, replica_id) in logs.iter_mut().zip(replicas) {
+            *log = self.logs().get(&replica_id).inspect(|it| prefetch(*it));
+        }
+        let logs = || logs.iter().flatten();
+        logs().filter_map(|it| it.uncommitted.front()).for_each(prefetch);
+        logs()
+            .filter_map(|it| it.history.segments().values().next_back())
+            .for_each(|it| prefetch(&**it));
+        logs().for_each(|it| it.history.prefetch_last_extent());
     }
 }
