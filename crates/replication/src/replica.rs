@@ -38,7 +38,20 @@ impl LocalReplica {
         self.leader().into_iter().for_each(crate::prefetch);
     }
 
-    /// The same for a consumer, which needs less.
+    /// Begins to fetch the fields that a report of progress uses.
+    pub fn prefetch_standing(&self) {
+        crate::prefetch(&self.role);
+        crate::prefetch(&self.id);
+        self.log.prefetch_standing();
+    }
+
+    /// Begins to fetch what those point to.
+    pub fn prefetch_role(&self) {
+        self.log.prefetch_writes();
+        self.leader().into_iter().for_each(crate::prefetch);
+    }
+
+    /// Like [`Self::prefetch`], for a consumer, which needs less.
     pub fn prefetch_for_read(&self) {
         self.log.prefetch_tail();
         self.leader().into_iter().for_each(Leader::prefetch_standing);
