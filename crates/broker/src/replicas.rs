@@ -25,7 +25,7 @@ use hawser_replication::{Leader, LocalReplica, Log};
 use hawser_storage::Neighbourhood;
 
 use self::shard::Shard;
-pub use self::shard::{Access, PREFETCHED, Post, Touch};
+pub use self::shard::{Access, PREFETCHED, Post};
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
 use crate::event::DiskSlot;
@@ -71,13 +71,11 @@ pub struct Hosted {
     pub is_unnoted: bool,
     /// Whether time alone could change it, as of when it was last settled.
     pub needs_watching: bool,
-    /// Whether it had chores then.
-    pub had_chores: bool,
     disk_session: Nonce,
     reported_traffic: [u64; 2],
     /// What the memory of its producers was when it was last settled, in bytes.
     producer_bytes: usize,
-    touch: Option<Touch>,
+    is_touched: bool,
 }
 
 /// A replica that leads, as far as this broker knows.
@@ -138,8 +136,7 @@ impl Hosted {
             disk_session,
             reported_traffic: replica.log.committed_traffic(),
             producer_bytes: 0,
-            had_chores: true,
-            touch: None,
+            is_touched: false,
             replica,
         }
     }
@@ -148,11 +145,10 @@ impl Hosted {
         (self.slot, self.disk_session) = (slot, disk_session);
     }
 
-    fn touch(&mut self, touch: Touch, touched: &mut Vec<ReplicaId>) -> &mut Self {
-        if self.touch.is_none() {
+    fn touch(&mut self, touched: &mut Vec<ReplicaId>) -> &mut Self {
+        if !std::mem::replace(&mut self.is_touched, true) {
             touched.push(self.replica.id);
         }
-        self.touch = self.touch.max(Some(touch));
         self
     }
 
@@ -217,7 +213,7 @@ impl Replicas {
 
     /// Takes no more than the first [`PREFETCHED`].
     pub fn prefetch(&self, replica_ids: impl Iterator<Item = ReplicaId>, access: Access) {
-        shard::prefetch_all(replica_ids.filter_map(|it| Some((self.get(it)?, access))));
+        shard::prefetch_all(replica_ids.filter_map(|it| self.get(it)), access);
     }
 
     pub fn all(&self) -> impl Iterator<Item = &LocalReplica> {
@@ -302,7 +298,6 @@ impl Replicas {
         let mut hosted = hosted.into();
         self.remove(hosted.replica.id);
         (hosted.is_watched, hosted.is_unnoted) = (false, false);
-        (hosted.had_chores, hosted.touch) = (true, None);
         hosted.producer_bytes = hosted.replica.log.producer_state().memory_bytes();
         let shard = self.caught_up(hosted.replica.id);
         shard.producer_bytes += hosted.producer_bytes;
@@ -317,7 +312,7 @@ impl Replicas {
     /// Returns a replica for editing, and touches it so that this step settles it.
     pub fn edit(&mut self, replica_id: ReplicaId) -> Option<&mut Hosted> {
         let shard = &mut self.shards[shard_of(replica_id)];
-        Some(shard.hosted.get_mut(&replica_id)?.touch(Touch::Whole, &mut shard.touched))
+        Some(shard.hosted.get_mut(&replica_id)?.touch(&mut shard.touched))
     }
 
     pub fn edit_or_add(
@@ -326,11 +321,7 @@ impl Replicas {
         new: impl FnOnce() -> Hosted,
     ) -> &mut Hosted {
         let shard = self.caught_up(replica_id);
-        shard
-            .hosted
-            .entry(replica_id)
-            .or_insert_with(|| Box::new(new()))
-            .touch(Touch::Whole, &mut shard.touched)
+        shard.hosted.entry(replica_id).or_insert_with(|| Box::new(new())).touch(&mut shard.touched)
     }
 
     pub fn edit_leader(&mut self, replica_id: ReplicaId) -> Option<(&mut Leader, &mut Log)> {
@@ -382,24 +373,23 @@ impl Replicas {
     }
 
     /// Delivers the posts, and calls `settle` on each touched replica, with its [part's](Self::parts_due) results.
-    /// It returns how much of the replica it has settled.
     pub fn settle_touched<T: Send>(
         &mut self,
         results: &mut [T; SHARDS],
-        settle: impl Fn(&mut Hosted, Touch, &mut T) -> Touch + Sync,
+        settle: impl Fn(&mut Hosted, &mut T) + Sync,
     ) {
         let (visits, settle) = (self.visits_due(), &settle);
         if self.parts_due() == 1 {
             let mut job = || {
                 let due = self.shards.iter_mut().filter(|it| it.visits_due() > 0);
-                due.for_each(|it| it.settle(|hosted, touch| settle(hosted, touch, &mut results[0])))
+                due.for_each(|it| it.settle(|hosted| settle(hosted, &mut results[0])))
             };
             return self.workers.run(&mut [&mut job], visits);
         }
         let mut results = results.iter_mut();
         let mut jobs = self.shards.each_mut().map(|shard| {
             let results = results.next().expect("each shard has results");
-            move || shard.settle(|hosted, touch| settle(hosted, touch, results))
+            move || shard.settle(|hosted| settle(hosted, results))
         });
         self.workers.run(&mut jobs.each_mut().map(|job| job as Job), visits);
     }
@@ -456,10 +446,8 @@ mod tests {
         let mut settled: [Vec<_>; SHARDS] = Default::default();
         for _ in 0..2 {
             assert!(replicas.edit(REPLICA).is_some() && replicas.edit_leader(REPLICA).is_some());
-            replicas.settle_touched(&mut settled, |hosted, touch, settled| {
-                settled.push(hosted.replica.id);
-                touch
-            });
+            replicas
+                .settle_touched(&mut settled, |hosted, settled| settled.push(hosted.replica.id));
         }
         assert_eq!(settled.concat(), [REPLICA; 2]);
     }

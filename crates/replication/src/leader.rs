@@ -263,11 +263,6 @@ impl Leader {
         self.loss_end().is_some_and(|end| log.open_since(producer).is_some_and(|first| first < end))
     }
 
-    /// Whether the replicas have fsynced enough for the high watermark to advance.
-    pub fn may_commit(&self, log: &Log) -> bool {
-        self.commit_limit(log) > Some(log.committed())
-    }
-
     pub fn advance_commit(&self, log: &mut Log) {
         if let Some(limit) = self.commit_limit(log).filter(|_| !log.is_recording_metadata()) {
             let held = self.peers.iter().filter_map(|peer| peer.holds_commits_at(log));

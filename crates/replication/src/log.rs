@@ -206,23 +206,6 @@ impl Log {
         prefetch_next(&self.changes);
     }
 
-    /// Begins to fetch the fields that say how far the log is complete, durable and committed.
-    pub(crate) fn prefetch_standing(&self) {
-        prefetch(&self.tail);
-        prefetch(&self.durability);
-        prefetch(&self.committed);
-        prefetch(&self.changes);
-        prefetch(&self.gaps);
-        prefetch(&self.rebuild);
-        prefetch(&self.lookups.has_missing_page);
-        prefetch(&self.compaction.marks.clean);
-        prefetch(&self.compaction.targets);
-    }
-
-    pub(crate) fn prefetch_writes(&self) {
-        self.durability.prefetch();
-    }
-
     pub(crate) fn prefetch_tail(&self) {
         self.tail.prefetch();
     }

@@ -38,20 +38,7 @@ impl LocalReplica {
         self.leader().into_iter().for_each(crate::prefetch);
     }
 
-    /// Begins to fetch the fields that a report of progress uses.
-    pub fn prefetch_standing(&self) {
-        crate::prefetch(&self.role);
-        crate::prefetch(&self.id);
-        self.log.prefetch_standing();
-    }
-
-    /// Begins to fetch what those point to.
-    pub fn prefetch_role(&self) {
-        self.log.prefetch_writes();
-        self.leader().into_iter().for_each(crate::prefetch);
-    }
-
-    /// Like [`Self::prefetch`], for a consumer, which needs less.
+    /// The same for a consumer, which needs less.
     pub fn prefetch_for_read(&self) {
         self.log.prefetch_tail();
         self.leader().into_iter().for_each(Leader::prefetch_standing);

@@ -26,7 +26,7 @@ use super::chores::has_chores;
 use crate::disks::Staged;
 use crate::env::Env;
 use crate::event::DiskSlot;
-use crate::replicas::{Hosted, Touch};
+use crate::replicas::Hosted;
 use crate::stream::{Fed, Feeds};
 use crate::view::View;
 use crate::waiter::{InDoubt, Outcome, Waiter};
@@ -99,9 +99,7 @@ impl ReplicaManager {
             has_ticked,
         };
         let is_burst = self.replicas.visits_due() > MOST_USUAL_VISITS;
-        self.replicas.settle_touched(&mut self.settled, |hosted, touch, out| {
-            settling.settle(hosted, touch, out)
-        });
+        self.replicas.settle_touched(&mut self.settled, |hosted, out| settling.settle(hosted, out));
 
         for settled in &mut self.settled[..parts] {
             for (&slot, staged) in settled.writes.iter_mut().filter(|it| !it.1.is_empty()) {
@@ -137,26 +135,13 @@ impl ReplicaManager {
 }
 
 impl Settling<'_> {
-    /// Returns how much of the replica it has settled.
-    fn settle(&self, hosted: &mut Hosted, touch: Touch, out: &mut Settled) -> Touch {
+    fn settle(&self, hosted: &mut Hosted, out: &mut Settled) {
         let mut needs_watching = self.settle_role(hosted, out);
-        let touch = if concerns_only_role(hosted, touch) { Touch::Role } else { Touch::Whole };
-        if touch == Touch::Whole {
-            needs_watching |= self.settle_rest(hosted, out);
-        }
-        hosted.needs_watching = needs_watching || !hosted.waits.is_empty();
-        if hosted.needs_watching && !replace(&mut hosted.is_watched, true) {
-            out.watched.push(hosted.replica.id);
-        }
-        touch
-    }
-
-    /// Returns true if the replica must be watched for a chore.
-    fn settle_rest(&self, hosted: &mut Hosted, out: &mut Settled) -> bool {
         self.settle_log(hosted, out);
-        hosted.had_chores = has_chores(hosted, self.now);
-        if hosted.had_chores {
+        if has_chores(hosted, self.now) {
             out.chores.push(hosted.replica.id);
+            // The save may be put off for lack of budget.
+            needs_watching |= hosted.replica.log.is_save_due();
         }
         if !hosted.waits.is_empty() {
             let (disk_hangs, now) = (self.hung_disks.contains(&hosted.slot), self.now.instant);
@@ -164,8 +149,10 @@ impl Settling<'_> {
                 out.ended_waits.push((waiter, result, waited))
             });
         }
-        // The save may be put off for lack of budget.
-        hosted.had_chores && hosted.replica.log.is_save_due()
+        hosted.needs_watching = needs_watching || !hosted.waits.is_empty();
+        if hosted.needs_watching && !replace(&mut hosted.is_watched, true) {
+            out.watched.push(hosted.replica.id);
+        }
     }
 
     /// A leader advances the high watermark, reviews the ISR, and feeds its followers. A follower
@@ -224,20 +211,4 @@ impl Settling<'_> {
             }
         }
     }
-}
-
-/// Whether a replica whose role has just been settled has nothing new for its disk or its clients.
-fn concerns_only_role(hosted: &Hosted, touch: Touch) -> bool {
-    let (replica, log) = (&hosted.replica, &hosted.replica.log);
-    let is_unchanged = touch == Touch::Role
-        && !hosted.had_chores
-        && !log.has_changes()
-        && log.committed() == hosted.settled_bounds.high_watermark
-        && replica.leader().is_none_or(|it| !it.is_cut_off());
-    debug_assert!(
-        !is_unchanged || log.bounds() == hosted.settled_bounds && !log.is_save_due(),
-        "{}: an edit has gone unsettled",
-        replica.id
-    );
-    is_unchanged
 }

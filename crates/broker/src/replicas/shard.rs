@@ -12,7 +12,6 @@ use hawser_model::{Map, Offset, ReplicaId};
 use hawser_protocol::peer::pull::{Progress, Step};
 use hawser_replication::{LocalReplica, prefetch};
 use hawser_storage::Ticket;
-use smallvec::SmallVec;
 
 use super::Hosted;
 
@@ -35,21 +34,10 @@ pub enum Post {
     NoteCommit,
 }
 
-/// How much of a replica may have changed, and so must be settled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Touch {
-    /// Only how far it and its followers have fsynced, or the time. That concerns its role alone, which
-    /// takes a fraction of its memory. Most visits are such.
-    Role,
-    Whole,
-}
-
 /// What a replica is prefetched for.
 #[derive(Clone, Copy)]
 pub enum Access {
     Edit,
-    /// For no more than [`Touch::Role`] covers.
-    Role,
     Read,
 }
 
@@ -73,14 +61,16 @@ impl Shard {
         let mut posts = self.posts.drain(..);
         while posts.len() > 0 {
             let next = posts.as_slice().iter().take(PREFETCHED);
+            let next = next.filter(|(_, post)| !matches!(post, Post::Evict(_)));
             prefetch_all(
-                next.filter_map(|(id, post)| Some((&**self.hosted.get(id)?, post.access()?))),
+                next.filter_map(|(id, _)| self.hosted.get(id).map(Box::as_ref)),
+                Access::Edit,
             );
             for (replica_id, post) in posts.by_ref().take(PREFETCHED) {
                 if let Some(hosted) = self.hosted.get_mut(&replica_id)
-                    && let Some(touch) = post.deliver(hosted)
+                    && post.deliver(hosted)
                 {
-                    hosted.touch(touch, &mut self.touched);
+                    hosted.touch(&mut self.touched);
                 }
             }
         }
@@ -89,22 +79,24 @@ impl Shard {
     }
 
     /// Calls `settle` on each touched replica, in the order in which they were touched.
-    pub fn settle(&mut self, mut settle: impl FnMut(&mut Hosted, Touch) -> Touch) {
+    pub fn settle(&mut self, mut settle: impl FnMut(&mut Hosted)) {
+        // The others are in this core's cache once they have taken their posts.
+        let edited = self.touched.len();
         self.take_posts();
-        for next in self.touched.chunks(PREFETCHED) {
-            // The others have taken a post, so their roles are in this core's cache.
-            let whole = next.iter().filter_map(|id| self.hosted.get(id));
-            let whole = whole.filter(|it| it.touch == Some(Touch::Whole));
-            prefetch_all(whole.map(|it| (&**it, Access::Edit)));
-            for replica_id in next {
-                let Some(hosted) = self.hosted.get_mut(replica_id) else { continue };
-                // It may have been replaced since it was touched.
-                let touch = hosted.touch.take().unwrap_or(Touch::Whole);
-                if settle(hosted, touch) == Touch::Whole {
-                    let bytes = hosted.replica.log.producer_state().memory_bytes();
-                    self.producer_bytes -= std::mem::replace(&mut hosted.producer_bytes, bytes);
-                    self.producer_bytes += bytes;
-                }
+        for (place, replica_id) in self.touched.iter().enumerate() {
+            if place < edited && place.is_multiple_of(PREFETCHED) {
+                let next = self.touched[place..edited].iter();
+                prefetch_all(
+                    next.filter_map(|id| self.hosted.get(id).map(Box::as_ref)),
+                    Access::Edit,
+                );
+            }
+            if let Some(hosted) = self.hosted.get_mut(replica_id) {
+                hosted.is_touched = false;
+                settle(hosted);
+                let bytes = hosted.replica.log.producer_state().memory_bytes();
+                self.producer_bytes -= std::mem::replace(&mut hosted.producer_bytes, bytes);
+                self.producer_bytes += bytes;
             }
         }
         self.touched.clear();
@@ -112,47 +104,30 @@ impl Shard {
 }
 
 impl Post {
-    fn access(&self) -> Option<Access> {
-        match self {
-            Self::Step(_) | Self::NoteCommit => Some(Access::Edit),
-            Self::Progress(..) | Self::Fsynced(_) | Self::EndWatch => Some(Access::Role),
-            Self::Evict(_) => None,
-        }
-    }
-
-    /// Returns how much of the replica must be settled.
-    fn deliver(self, hosted: &mut Hosted) -> Option<Touch> {
+    /// Returns whether the replica must be settled.
+    fn deliver(self, hosted: &mut Hosted) -> bool {
         let replica = &mut hosted.replica;
-        let is_whole = match self {
-            Self::Step(step) => {
-                take_step(replica, step);
-                true
-            }
+        match self {
+            Self::Step(step) => take_step(replica, step),
             Self::Progress(follower, progress) => {
-                let (leader, log) = replica.as_leader()?;
+                let Some((leader, _)) = replica.as_leader() else { return false };
                 leader.record_progress(follower, progress);
-                leader.may_commit(log)
             }
-            Self::Fsynced(ticket) => {
-                let has_awaited_pages = !replica.log.are_pages_durable();
-                replica.log.fsynced(ticket);
-                has_awaited_pages || replica.leader().is_some_and(|it| it.may_commit(&replica.log))
-            }
+            Self::Fsynced(ticket) => replica.log.fsynced(ticket),
             Self::Evict(end) => {
                 replica.log.forget_before(end);
-                return None;
+                return false;
             }
             Self::EndWatch => {
                 hosted.is_watched = false;
-                hosted.needs_watching.then_some(!hosted.waits.is_empty())?
+                return hosted.needs_watching;
             }
             Self::NoteCommit => {
                 hosted.is_unnoted = false;
                 replica.log.note_commit();
-                true
             }
-        };
-        Some(if is_whole { Touch::Whole } else { Touch::Role })
+        }
+        true
     }
 }
 
@@ -172,34 +147,20 @@ fn take_step(replica: &mut LocalReplica, step: Step) {
 
 /// [Prefetches](hawser_replication::prefetch) the first [`PREFETCHED`]. Each pass reads what the
 /// last has asked for.
-pub fn prefetch_all<'a>(replicas: impl Iterator<Item = (&'a Hosted, Access)>) {
-    let mut found = SmallVec::<[_; PREFETCHED]>::new();
-    for (hosted, access) in replicas.take(PREFETCHED) {
-        match access {
-            Access::Edit | Access::Read => prefetch(hosted),
-            Access::Role => {
-                prefetch(&hosted.touch);
-                prefetch(&hosted.waits);
-                prefetch(&hosted.settled_bounds);
-                hosted.replica.prefetch_standing();
-            }
-        }
-        found.push((hosted, access));
+pub fn prefetch_all<'a>(replicas: impl Iterator<Item = &'a Hosted>, access: Access) {
+    let mut found: [Option<&Hosted>; PREFETCHED] = [None; _];
+    for (place, hosted) in found.iter_mut().zip(replicas) {
+        prefetch(hosted);
+        *place = Some(hosted);
     }
-    for &(hosted, access) in &found {
-        match access {
-            Access::Edit => {
-                hosted.replica.prefetch();
-                hosted.waits.prefetch();
-            }
-            Access::Role => hosted.replica.prefetch_role(),
-            Access::Read => hosted.replica.prefetch_for_read(),
-        }
+    let found = || found.iter().map_while(|it| *it);
+    if let Access::Read = access {
+        found().for_each(|it| it.replica.prefetch_for_read());
+        return found().for_each(|it| it.replica.log.prefetch_newest_records());
     }
-    for &(hosted, access) in &found {
-        match access {
-            Access::Read => hosted.replica.log.prefetch_newest_records(),
-            _ => hosted.replica.leader().into_iter().for_each(|it| prefetch(it.peers())),
-        }
+    for hosted in found() {
+        hosted.replica.prefetch();
+        hosted.waits.prefetch();
     }
+    found().filter_map(|it| it.replica.leader()).for_each(|it| prefetch(it.peers()));
 }
