@@ -482,6 +482,7 @@ fn peers(view: &View, feeds: &Feeds, pulls: &Pulls) -> BTreeSet<NodeId> {
 
 #[cfg(test)]
 mod tests {
+    use hawser_model::metadata::Position;
     use hawser_storage::{Command, Completion};
 
     use super::*;
@@ -512,6 +513,25 @@ mod tests {
 
         fsync(&mut shared, &mut manager, &effects);
         assert_eq!(woken(&mut shared.out), ["1: Committed(Ok(()))", "2: Committed(Ok(()))"]);
+    }
+
+    #[test]
+    fn after_steps_that_only_wrote_a_write_still_waits_for_the_copy_of_new_metadata() {
+        let (mut shared, mut manager, _) = with_two_writes();
+        let mut write = |shared: &mut Shared, is_metadata_new: bool| {
+            if is_metadata_new {
+                shared.view.cluster.reach(Position { term: 1, index: 2 });
+                manager.save_metadata(&shared.view, true);
+            }
+            manager.append(REPLICA, batch(), Timestamp::new(0));
+            Vec::from_iter(submit(shared, &mut manager).into_iter().filter_map(|it| match it {
+                Effect::Disk { command: Command::Write { ticket, .. }, .. } => Some(ticket.0),
+                _ => None,
+            }))
+        };
+
+        let tickets = [false, false, true, false].map(|it| write(&mut shared, it));
+        assert_eq!(tickets, [vec![2], vec![3], vec![], vec![]]);
     }
 
     #[test]

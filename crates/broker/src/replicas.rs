@@ -453,6 +453,24 @@ mod tests {
     }
 
     #[test]
+    fn a_small_step_fills_one_set_of_results_and_a_large_one_a_set_for_each_shard() {
+        for (count, parts) in [(LEAST_DIVIDED_VISITS - 1, 1), (LEAST_DIVIDED_VISITS, SHARDS)] {
+            let (mut replicas, mut settled) = (Replicas::default(), [0; SHARDS]);
+            for replica_id in (0..count as u64).map(ReplicaId::new) {
+                let mut replica = leader_of(&partition());
+                replica.id = replica_id;
+                replicas.add(Hosted::new(replica, SLOT, Nonce::default(), 0));
+                replicas.touch(replica_id);
+            }
+            assert_eq!(replicas.parts_due(), parts);
+            replicas.settle_touched(&mut settled, |_, settled| *settled += 1);
+            assert!(
+                settled[..parts].iter().sum::<usize>() == count && !settled[..parts].contains(&0)
+            );
+        }
+    }
+
+    #[test]
     fn a_replica_takes_its_posts_before_it_leaves() {
         let (mut replicas, mut replica) = (Replicas::default(), leader_of(&partition()));
         let (leader, log) = replica.as_leader().unwrap();

@@ -64,3 +64,22 @@ impl TailBudget {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_budget_is_cleared_by_a_part_with_one_visit_to_each_replica() {
+        let (mut budget, mut replicas, now) =
+            (TailBudget::default(), Replicas::default(), Instant::default());
+        for number in 0..=6400 {
+            budget.enforce(&mut replicas, 64_000, now);
+            budget.charge(ReplicaId::new(number % 3), Offset::new(number), 10, now);
+        }
+        assert!(!replicas.any_touched());
+
+        budget.enforce(&mut replicas, 64_000, now);
+        assert_eq!((budget.total_bytes, replicas.visits_due()), (63_000, 3));
+    }
+}

@@ -1,6 +1,6 @@
 //! The messages between nodes.
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use hawser_model::metadata::Address;
 use hawser_model::{FeatureLevel, FeatureLevels, NodeId};
 use hawser_protocol::batch::Compression;
@@ -94,4 +94,38 @@ fn a_message_that_no_peer_would_accept_is_an_error_and_leaves_the_connection_int
     let mut sent = BytesMut::from("earlier");
     assert!(range_reply(vec![batch; 1025]).encode_head(LEVEL, &mut sent).is_err());
     assert_eq!(sent, "earlier");
+}
+
+#[test]
+fn small_batches_leave_their_buffer_for_few_allocations_of_a_bounded_size() {
+    const BUFFER_BYTES: usize = 128 << 10;
+    let sizes = [100, 1000, 7, 9000, 16_384, 20_000, 70_000, 3000].into_iter().chain([1000; 64]);
+    let source = Bytes::from_iter((0..BUFFER_BYTES).map(|n| (n * n / 3) as u8));
+    let batches = Vec::from_iter(sizes.enumerate().map(|(from, size)| {
+        let mut batch = placed(scans(Compression::None));
+        batch.body = source.slice(from..from + size);
+        batch
+    }));
+    let mut message = range_reply(batches.clone());
+
+    message.unshare(BUFFER_BYTES);
+
+    let mut copies = Vec::new();
+    message.for_each_batch(|it| copies.push(it.clone()));
+    assert_eq!(copies, batches);
+    for copy in &copies {
+        let is_shared = source.as_ptr_range().contains(&copy.body.as_ptr());
+        assert_eq!(is_shared, copy.body.len() == 70_000);
+    }
+    // Each allocation becomes unique with the last of its batches.
+    drop(message);
+    let (mut allocations, mut bytes) = (Vec::new(), 0);
+    for copy in copies.into_iter().skip(8) {
+        bytes += copy.body.len();
+        allocations.extend(copy.body.is_unique().then(|| std::mem::take(&mut bytes)));
+    }
+    assert!(
+        allocations.len() <= 5 && allocations.iter().all(|&it| it <= 16 << 10),
+        "{allocations:?}"
+    );
 }

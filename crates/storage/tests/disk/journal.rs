@@ -283,3 +283,22 @@ fn a_power_loss_at_any_step_of_a_rise_in_feature_level_loses_nothing() {
         assert_eq!(rig.read(0..end), Ok(batches(0..end)), "after {operations} operations");
     }
 }
+
+#[test]
+fn a_journal_that_works_alone_frees_committed_batches_and_a_read_sees_them_all() {
+    let (mut rig, value) = (Rig::with(Options::default()), [7; 4000]);
+    let mut bodies = Vec::new();
+    for offset in 0..200 {
+        let batch = batch(Offset::new(offset), &[0], &value);
+        bodies.push(batch.body.clone());
+        let (batches, committed) = ([batch].into(), Offset::new(offset));
+        rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+        while rig.work(WorkQueue::Journal) {}
+        assert!(rig.is_all_durable());
+    }
+
+    let held_bytes: usize = bodies.iter().filter(|it| !it.is_unique()).map(|it| it.len()).sum();
+    assert!(held_bytes <= 520 << 10, "{held_bytes}");
+    let last = rig.read_at_once(198..200).unwrap();
+    assert!(last.iter().map(|it| &it.body).eq(&bodies[198..]));
+}
