@@ -200,23 +200,19 @@ fn a_disk_that_stalls_again_and_again_stays_out_in_between() {
     assert!(fleet.write_until(seconds(30), |it| it.smallest_isr() == 3).is_some());
 }
 
+/// The disk is too quick to count as stalled, and cannot be late four times as often as its peers.
 #[test]
-fn a_disk_is_found_among_brokers_that_are_all_slow_and_often_late() {
-    for pace in [millis(1500), millis(3000)] {
-        let (mut fleet, mut dice) = (Fleet::new(6), Dice::new(Sim::story_seed()));
-        fleet.brokers().into_iter().for_each(|node| fleet.pace_disks(node, Pace::Slow(millis(60))));
-        fleet.crowd(&mut dice, (0.2, 250), seconds(10));
-        let disk = fleet.sim.disk_holding(fleet.partitions[0], A);
-        fleet.sim.drive(disk).pace = Pace::Slow(pace);
-        fleet.crowd(&mut dice, (0.2, 250), seconds(20));
+fn a_disk_is_found_among_brokers_that_are_all_often_late() {
+    let (mut fleet, mut dice, stops) = (Fleet::new(6), Dice::new(Sim::story_seed()), (0.35, 50));
+    fleet.crowd(&mut dice, stops, seconds(15));
+    let disk = fleet.sim.disk_holding(fleet.partitions[0], A);
+    fleet.sim.drive(disk).pace = Pace::Slow(millis(450));
+    fleet.crowd(&mut dice, stops, seconds(15));
 
-        for _ in 0..10 {
-            // The slowest counts as stalled all the time, and so needs no mark.
-            let named = fleet.named();
-            assert_ne!(fleet.sim.state(fleet.partitions[0], A), Some(InSync), "at {pace:?}");
-            assert!(named.iter().all(|it| it.0 == A), "{named:?} at {pace:?}");
-            fleet.crowd(&mut dice, (0.2, 250), seconds(4));
-        }
+    for _ in 0..10 {
+        assert!(matches!(fleet.named()[..], [(A, _)]), "{:?}", fleet.named());
+        assert_eq!(fleet.sim.state(fleet.partitions[0], A), Some(Behind));
+        fleet.crowd(&mut dice, stops, seconds(4));
     }
 }
 
