@@ -1,6 +1,6 @@
 # Comparing replicas with each other
 
-Date: 2027-01-10. Status: current. Built in the commits up to 139b9990, and the admission window in 5618934a. It extends [admission.md](admission.md)'s rule for slow or dead.
+Date: 2027-01-10. Status: current, and [extended since](slow-against-the-background.md). Built in the commits up to 139b9990, and the admission window in 5618934a. It extends [admission.md](admission.md)'s rule for slow or dead.
 The raw figures are in [results/slow-replicas](results/slow-replicas/), each under the script and arguments that gave it. The scripts are an outside tester's.
 **Each figure is one run of a dev build, on a machine with a load of 30 to 60 on 32 cores.** Those of `ea781db6` are the tester's own, from a release build.
 
@@ -74,4 +74,4 @@ A digest of verified passwords would make a reconnect nearly free. It was left o
 
 ## Not done
 
-Admission is still one window for the whole broker. A slow disk that min ISR needs still narrows it for the others. Nothing paces replaying readers.
+Admission was still one window for the whole broker, which [has changed](admission-by-connection.md). Nothing paced replaying readers.

@@ -33,4 +33,7 @@ On `306e19a9`, at a load average of about 50, seed 30767 passed. But 42458 faile
 The first two topics began a segment every second or sooner. A search takes time in proportion to how far back its batch is, and a read or more for each segment.
 And a writer that waits for less than a commit takes gets no acknowledgement.
 
-**Tests.** Those in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`. `a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s` is expected to fail.
+**A shortcut.** A search now guesses the original's offset from two of its producer's headers, and reads only from there (`replication/log/retry_search/shortcut.rs`). Among 300 segments it finds the first batch in at most three reads, where it took six, each of many segments.
+A guess that fails proves nothing, so the log is then read as before: a batch that is not there still costs the whole search, and so does a producer that writes seldom. **The torture seeds have not been run again.**
+
+**Tests.** `nor_does_a_retry_of_an_old_one`, which failed before the shortcut. Those in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`. `a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s` is expected to fail.
