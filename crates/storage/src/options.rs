@@ -20,8 +20,8 @@ pub struct Options {
     /// two copies take about a fiftieth of what the journal writes, however much the disk holds.
     pub checkpoint_bytes_per_file: u64,
     /// If set, each sealed journal file is sorted into segments this much later, whether that pays or not,
-    /// and none earlier unless space is short. A quiet partition's history is then read some hundred times
-    /// faster from a cold disk. It is off since it doubles what the device is sent. Set it where old history
+    /// and none earlier unless space is short. A quiet partition's history is then read up to a hundred times
+    /// faster from a cold disk. It is off since it writes each batch a second time. Set it where old history
     /// is read one partition at a time. See `journal/sorting-on-demand.md`.
     pub sort_delay: Option<Duration>,
     /// Batches that lie side by side in runs of this size, on average, are left in the journal.
