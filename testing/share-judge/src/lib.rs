@@ -1,7 +1,7 @@
 //! Judges share groups by what was sent and answered. `README.md` has the rules.
 //!
 //! A [`Member`] makes requests, a [`Recorder`] turns anybody's requests and responses into a [`History`], and
-//! [`check`] lists what that history rules out. Those three do no I/O and read no clock. The [`driver`] runs them
+//! [`check()`] lists what that history rules out. Those three do no I/O and read no clock. The [`driver`] runs them
 //! against a real cluster.
 
 mod check;
