@@ -1,0 +1,45 @@
+# Feature level 6, tried by somebody who wrote none of it
+
+All runs were on one busy machine, at a load of 35 to 150, and time nothing. Builds after `b40d1411` were of the dev profile.
+
+## The fixes of mirrors, restores and rights, on `b40d1411`
+
+| trial | result |
+|---|---|
+| The outside groups `store`, `recovery`, `rights` and `two-sites` | 83 of 83 held |
+| [Restores after kills under transactional load](restores-in-doubt.md#tried-under-load) | 8 of 8 held |
+| A transaction in a partition that was just added, and has no object | Held: it is in doubt |
+| A transaction in a tiered topic that has no object at all | Its other part is shown, as [the manual](../docs/tiering.md#restored-transactions) says. That topic is not listed for a restore |
+| A reversal of topics with names of 249 letters, retention, tiering, compaction and an open transaction, and then the loss of the controllers' disks | What was set aside stayed whole. The plan [hid a changed config](bugs/reversal-hides-changed-configs.md) |
+| `--accept-loss` without a plan, and after a partition was added | Refused |
+| Reversals beside a stray producer, while nodes are killed and paused and the command is killed | No record was lost or left out unplanned. But [the producer created the topic anew](bugs/reversed-topic-is-created-anew-by-a-client.md) |
+| A broker is cut off and removed, the controllers fail over or restart, and a user is deleted | 3 of 3 held: her last read there began before the acknowledgement |
+| Retention with three of five brokers down | It waits, and the status's command ends the wait |
+
+Clones were tried only by the outside scripts, and a mirror's password only by those and by reading.
+
+## The changes for speed and for late requests
+
+| build | trial | result |
+|---|---|---|
+| `4bf12be3` | Java, librdkafka and franz-go, with plain, transactional and read-process-write clients, through 21 kills, pauses, cuts, power cuts, moves, a failed disk and a blackout | Nothing lost, doubled, reordered or torn in 109,549 acknowledged writes. librdkafka's read-process-write clients stood still for about 60 s from the blackout on, which was not traced, and looks like [its known hang](bugs/librdkafka-hangs-after-a-short-blackout.md) |
+| `4bf12be3` | The same with sarama, while nodes changed between `ea781db6` and this build 22 times, six of them back. Then the level was raised, and faults went on | The same, in 111,845 writes. One classic group was still in a rebalance when the run ended, 33 s after its coordinator had been killed. By reading, it awaited the 45 s session of a member that had left, as with Kafka |
+| `4bf12be3` | The checker's `crowd-power-cuts`, `holes-deleting`, `mix-holes`, `sorting-power-cut` and `disks-fill-up` | Passed |
+| `4bf12be3` | `journal-recycled` | `invalid_run`: it waits for files to be sorted and reused, which no longer happens by default. It was not run again |
+| `4bf12be3` | The script of a lost log start, whose scene `f8a60b92` sets | Held |
+| `62db09f6` | A librdkafka reader is killed while a proxy holds its commit for 1.7 s, and its successor commits | **The offset went back from 90 to 10.** `b40d1411` had refused that commit. `f6593d82` does again, unless it is the reader's first and has no leader epoch |
+| `f6593d82` | `deleting-under-fire`, `mix-deleting`, `late-requests`, `many-power-cuts` and `moves-under-fire`, with `storage.sort_delay=none` | Passed |
+| `f6593d82` | The outside groups `answers`, `damage`, `mirrors` and `tiering`, 17 of the 19 in `once`, and the three late changes behind a proxy | All held. The other two were cut off by the run's time limit |
+
+Each scenario ran with one seed.
+
+## A second reading of changed tests
+
+| test | verdict |
+|---|---|
+| The fingerprints' KafkaJS, the hung disk's order, the paused drain and the last replica's operator | As strict. Each keeps every assertion, and the drain's timeouts of an hour leave no other way for its moves to end |
+| Three planted bugs that followed their files | The same edits, by reading. They were not compiled |
+| The long life's first reader | Stricter: it now checks that both readers share the group |
+| `a_send_that_fails_in_one_partition_is_appended_in_no_other`, the two `an_impossible_*` stories, and the refused replication factor | As strict. They no longer compare the position, which a refusal now advances, or they try both orders |
+| `a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated` | **Weaker** for librdkafka and kafka-python 3, which it now lets idle first. That led to the find above, whose rest has an expected failure |
+| The dead disk's replicas | They may now be rebuilt anywhere. It still demands that all are |
