@@ -205,8 +205,9 @@ fn a_producer_is_told_of_a_successor_on_the_same_broker() {
 fn a_leader_takes_writes_again_if_the_controller_does_not_end_its_move() {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     propose_end_of_move(&mut sim, scans);
-    sim.run_for(millis(1200));
+    // Longer than a wind-down, and shorter than the session of a broker whose heartbeats are held up.
+    sim.run_for(millis(1100));
 
-    assert!(sim.partition(scans).moving.is_some());
+    assert!(sim.partition(scans).moving.is_some() && sim.cluster().is_up(A));
     assert_eq!(sim.write_at(A, &truck.pack("taken")), Ok(0));
 }
