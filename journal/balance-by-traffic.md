@@ -20,6 +20,9 @@ Leaders were evened by count, so after a fifth broker had joined, one still led 
 | the controller's longest step meanwhile | | 27 ms; 31 ms for `rebalance --plan`, and 54 with every disk nearly full | `cargo bench -p hawser-controller` |
 | bytes copied for a sixth broker, over its share | | 1.02 to 1.22 | the model, ten seeds |
 
+The two scripts, the bytes copied, and the counts of 240 loads below are from 1d225c35, before a broker's count came before its topics. On that commit an outside checker's
+`moves-under-fire`, `disk-moves-under-fire` and `disk-death` passed with one seed each, and a `balance_delay` of 2 s. The scorecard's `join` and `3-to-6` have not been run.
+
 The rebuild's figure is not all the width's: the two builds differ in more, and in the old run the one disk was so loaded that it was marked slow. Eleven disks took part, and with three racks only three could.
 **It has a price:** for those 4 s all devices were at their cap, and the writers' median wait was 92 ms. In the old run it stayed at 8 ms, with 5% over 100 ms for a minute.
 
@@ -33,7 +36,7 @@ The rebuild's figure is not all the width's: the two builds differ in more, and 
 A new controller begins with nothing, and waits `balance_delay` anyway. The lasting rate is the mean of the windows that are within a factor of 1.5 of the median one.
 A moving average would show a tenfold burst for minutes. The median alone is off by one report in twenty, and alike for all that a broker leads, which is half the threshold.
 
-With 120,000 busy partitions, the reports take 8% of the controller's core with the meters in a tree, and took 3% with them in a hash table. The tree won because `hawser top` then holds the controller for 37 ms, and not 100.
+With 120,000 busy partitions, the reports take 8% of the controller's core with the meters in a tree, and took 3% with them in a hash table. The tree won because `hawser top`, with that and a cheaper sum, holds the controller for 37 ms, and not 100.
 
 ## The planner
 
@@ -50,7 +53,7 @@ Ranked goals, as in Cruise Control, were the other option, and were not built. A
 
 ## Wrong guesses
 
-Each line is one change by itself, on the model.
+These are from the model. Changes were added in turn, and some two at a time, so no figure is that of one change by itself.
 
 - **That bytes and batches can be evened alike.** The broker with the hottest partition has few batches, and was given cold partitions for that: 1.151. Now too few batches cost nothing, and bytes beyond 6% cost eleven times as much.
 - **That a memory of peaks is enough for a daily swing.** Two topics that are busy in turn made 219, 116, 46 and 55 moves on four days. The goals for counts undid by night what the traffic had done by day.
@@ -64,15 +67,17 @@ Each line is one change by itself, on the model.
 
 - **That the busiest replicas should fill a new broker.** By reasoning, they use up its share of the traffic at a fraction of its count. So counts are made up first, from the cheapest replicas, and the busiest follow.
 - **That brokers come before disks.** Taking a sixth of each broker left its disks uneven, and 1.28 times the new broker's share was copied in the first seed. With disks first, and no goal for their batches, it was 1.17.
-- **That each topic can be a goal of its own at any size.** Ten new brokers and 120 topics made 1,200 goals, each of which searched 150 brokers. A plan took 7 to 104 s, with steps of up to 252 ms, and the new brokers had a quarter of their replicas after three minutes.
+- **That each topic can be a goal of its own at any size.** Ten new brokers and 120 topics made 1,200 goals, each of which searched 150 brokers. A plan took 7 to 104 s, with steps of up to 252 ms, and the new brokers had at most 28% of their replicas after three minutes.
   Now a broker's count comes first, a disk's replicas are sorted by topic, and a sweep ends after so much fruitless work. A plan takes 4 to 17 s.
 
 ## What is still weak
 
+- **The first correction may be felt.** A new topic is placed before its traffic is known, so the fleet's replicas move about a minute in. In three runs of the scorecard's `fleet` on a quiet machine, with all disks on one device, the skew fell from 1.28 to 1.10,
+  but the p99 was 393, 34 and 338 ms, against 28 on an earlier commit. Other changes lay between the two, and the cause was not traced. A plan's moves all begin at once, and only backfill's pacing holds them back.
 - In 2 of 240 random loads a broker stayed at 1.17. We did not trace them. Both had a partition near a whole share, and topics of one or two replicas. No replica is moved for the sake of its leader, except for reads.
 - Noise carries a bin over its threshold now and then. After a shift had settled, the next 15 minutes moved something in a sixth of the cases, mostly under 30 leaders or replicas, and once 105. Without noise, nothing moves.
 - All brokers count as equally fast. One that is short of processor time keeps its share, until it is so late that it is [marked slow](slow-replicas.md). On 50 machines such brokers were the slowest tenth.
-- Among 150 brokers, a new one gets its traffic but only 70 to 95% of its count, and the search goes on wasting about a second on that at each look.
+- Among 150 brokers, a new one gets its traffic but only 70 to 95% of its count, and the search tries again in vain at later looks.
 - Three racks with three replicas leave a dead disk only its own rack's disks. Rebuilding in another rack first, and moving back later, would be wider, and was not tried.
 - A drain's plan still holds the controller for 120 ms at this size. A million partitions were not measured.
 - Producers do not tell their rack, so only consumers' bytes between racks are counted.
