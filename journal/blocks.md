@@ -53,16 +53,16 @@ So a microsecond would have bought a second state for every follower, to be reco
 | A feed's small batches share allocations of up to 16 KiB | `c284f037` | 0.5 to 1.5 | two pairs, and the allocator's symbols |
 | Bodies are prefetched ahead of their checksums | `c548cbbe` | 0.6 to 0.8 | the journals' share, two pairs |
 | Tails are evicted a megabyte at a time, and know their start | `4b4782c0` | 0 to 1.6 | the brokers' share in the same pairs, which is within the noise |
-| The catalog prefetches 16 logs together | "Fetch the logs of the catalog together" | 0.15 to 0.2 | switching, on the fleet and on dense |
+| The catalog prefetches 16 logs together | `63b838c6` | 0.15 to 0.2 | switching, on the fleet and on dense |
 
-All but the last, against `b40d1411`, in user space: 57.3 to 54.2, 55.7 to 51.1, and 57.9 to 48.6 with starved threads. A quiet machine has timed them only together with other work.
+All but the last, against `b40d1411`, in user space: 57.3 to 54.2, 55.7 to 51.1, and 57.9 to 48.6 with starved threads. On a quiet machine, with the other changes of the same day and disks in memory, the fleet took 4.9, 4.8 and 4.9 cores, against 5.3, 4.9 and 5.2.
 
 **The price is memory.** A disk holds up to 512 KiB more of bodies, and a long-lived batch keeps up to 16 KiB. In one pair the largest node had 174 MB against 167.
 An append that does not follow its log, which only our own bug could make, now panics when it is filed, and so after it has been reported durable.
 
 ## What else lost
 
-**Settling only a replica's role** when it learns only of an fsync. The commit of that title has it, and the next takes it back. A replica is 2 KB, and a leader with its peers 1.1 KB more, and each of a batch's eight or more visits prefetches all of that.
+**Settling only a replica's role** when it learns only of an fsync. `f7b91cbe` has it, and `5125d5df` takes it back. A replica is 2 KB, and a leader with its peers 1.1 KB more, and each of a batch's eight or more visits prefetches all of that.
 The short visit touched about a third. By switching, it took the broker's threads from 31.5 to 31.3 on the fleet, and from 33.2 to 32.3 on dense at 40,000 a second. We suppose that those visits come a few milliseconds after the append, and find the replica in the cache.
 It needed a second rule about what may stay unsettled, and the first assertion of that rule failed in one seed of ten, over a page that a jump waits for.
 
