@@ -29,4 +29,4 @@ Six busy producers of version 2.3.3 went through six rounds of each:
 **What was tried.** A made-up node id at each lookup, and a closure in place of each error, carried it through moves between running brokers: none of six producers hung in 32 rounds of elections. But four hung in six restarts,
 it went by the client id, and it [hung that version's admin client](kafka-python-2-admin-passes-for-a-producer.md). So it was removed.
 
-**Tests.** `kafka_python_2_goes_on_at_coordinators_that_have_returned` passes. `kafka_python_2_follows_its_coordinators_away_and_back` and `kafka_python_2_goes_on_after_a_restart_of_its_coordinators_broker` are expected to fail.
+**Tests.** `kafka_python_2_goes_on_at_coordinators_that_have_returned` passes. `kafka_python_2_follows_its_coordinators_away_and_back`, `kafka_python_2_commits_although_two_transactions_have_spanned_a_move` and `kafka_python_2_goes_on_after_a_restart_of_its_coordinators_broker` are expected to fail.

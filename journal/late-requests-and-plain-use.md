@@ -1,0 +1,76 @@
+# Fewer barriers, and what plain use may be spared
+
+Date: 2027-01-10. Status: current. It amends [the one rule](one-rule-for-late-requests.md).
+
+## The problem
+
+That rule had made the guards larger. It refused three kinds of plain use that Kafka takes, and three kinds of late request still passed a proxy.
+
+## What was removed
+
+| mechanism | what does its job now |
+|---|---|
+| A barrier for each producer and partition, and a second map for what was known of the producer | One barrier for a producer's records at a broker, and one in each log of offsets. Its log still exempts a partition in which it has never aborted |
+| Three slots for the connections to close at an abort, and a flag for the one that brought it | One list, which that connection leaves |
+| A loop that judged each batch of a KafkaJS request by all the others | The first batch decides |
+| An exception for librdkafka in a re-created topic | The coordinator forgets the last abort at a new epoch |
+| Two stored facts on repeated EndTxns, and the connection that opened a transaction | One fact. A first try can be left behind only if the client has reconnected since its previous call |
+| A second index for each of the controller's subjects, and its rollback | Each operator's request is published, even if it changed nothing |
+| An entry in the ledger at every member's commit | The stored offset says whose it is |
+| Two of the table's four inputs, and two private ways to forget | A fourth kind of proof; `generations.rs` |
+
+| lines | `ea781db6` | `b40d1411` | now |
+|---|---|---|---|
+| without tests | 1,378 | 1,456 | 1,358 |
+| with their unit tests | 1,422 | 1,557 | 1,432 |
+
+Now that is `broker/late*`, `requests/doubts.rs`, `overtaking.rs` and `late_calls.rs`. The first column includes an estimated 210 lines in handlers. The others leave out what is still there, which shrank by about 40 lines.
+`produce/ownership*` is in no column. So the guards are barely smaller. Most of what is left in `writes.rs` spares KafkaJS or kafka-python 2 a refusal that they do not survive, and a story pins each such line.
+
+## A connection that has never idled
+
+A client that times out has left its connection silent. So a connection is marked for good once it has gone 2 s without a request. The mark must last, since a proxy can deliver two held requests together.
+
+- **Marked, with a client that repeats unseen** (Java, franz-go): a deletion, and an overtaken change of the metadata, are refused. That keeps their late DeleteGroups, DeleteRecords and DeleteTopics out.
+  It costs a reconnection, even if nothing was late: 150 to 200 ms for Java, and 230 to 340 ms for franz-go. One change of a config took franz-go 3.6 s, which we did not trace.
+- **Unmarked, with a client that would show a refusal:** a lowered retention, a rewind, and a commit after another's rewind or deletion are only probed.
+
+**A wrong guess.** We took an unmarked connection for proof. A tester killed a reader, which gives a commit up with no timeout, and set its successor's 90 back to 10 within 1.7 s.
+So a reader's step back is always refused. So is a lowered retention whose rival left the value as it was, since a cancelled purge looks like that.
+Two cases remain within those 2 s: a first commit without a leader epoch, and a lowering behind a restore that did change the value.
+
+## Measured
+
+One run each, on a busy machine, with three brokers. "Now" is a development build. The loops have no fault.
+
+| | `b40d1411` | now | Kafka 4.4 |
+|---|---|---|---|
+| aiokafka lowers and restores a retention, 0.1 s apart: lowerings that raise | 23 of 40 | 0 of 40 | |
+| the same, 3 s apart | 4 of 8 | 5 of 8 | |
+| librdkafka rewinds its own `assign` reader: rewinds that raise | 25 of 40 | 0 of 40 | 0 of 8 |
+| librdkafka 2.17 commits after each of 12 deletions of its group, 0.2 s apart | over 40 s | 2.5 s | |
+| `_NO_OFFSET` from `commit()` after reading the same records again | 7 of 8 | 39 of 40 | 7 of 8 |
+
+Two errors of earlier loops were never the guards'. librdkafka raises `_NO_OFFSET` by itself if its position is not past its last commit.
+And its admin client keeps a deleted topic's leader, so a purge in a re-created topic gets `NOT_LEADER_FOR_PARTITION` if that differs: 0 to 49 of 60 times here, and 9 of 15 with Kafka.
+We no longer had those loops, and wrote new ones that give the same errors.
+
+## Tried, and taken out
+
+- **`NOT_COORDINATOR` for librdkafka's refused commit** (`1e4dbe36`). We hoped that a new lookup would reset its wait to reconnect. Version 2.17 still waited 9.8 s, and 2.8 showed the error in 12 of 12 commits. Version 2.16 never waits there.
+- **Telling librdkafka's admin client from its consumer by a Metadata request** (`6b28cfc1`). It held in 40 of 40 rounds of one loop, and failed every run of another. A consumer that knows no topic sends ApiVersions, Metadata for no topics and OffsetCommit, just as the admin client does.
+- **Sparing the first commit of every client.** Five stories of late commits failed.
+
+## What no rule cures
+
+Each timely request has a late twin with the same bytes, on a connection with the same past. We refuse where the twin has a rival that its own client made, and take it where refusing would fail every test suite.
+
+| timely | its late twin | we | expected failure |
+|---|---|---|---|
+| An idle aiokafka, sarama or kafka-python client lowers, restores and lowers a retention, the last time at another broker | That last request came first, timed out, and was repeated and then reversed | refuse | `a_client_that_has_been_idle_lowers_and_restores_a_retention_at_any_broker` |
+| An idle librdkafka admin client rewinds a reader with its client id | A reader's first commit, behind its successor's | refuse | `librdkafkas_admin_client_does_so_after_an_idle_spell_too` |
+| kafka-python 2 commits at a coordinator that has returned, after it has repeated an EndTxn at another | A further try of that EndTxn | refuse | `kafka_python_2_commits_although_two_transactions_have_spanned_a_move` |
+| A fixture re-creates its topic, writes, and purges it on an old connection | The purge was meant for the deleted topic | take | `a_deletion_of_all_records_that_librdkafka_has_given_up_spares_a_new_topic` |
+| A fixture deletes a group after its readers have committed | The deletion was given up before they began | take | `a_groups_deletion_that_librdkafka_has_given_up_spares_later_offsets` |
+
+Closing a client's other connections when it changes a retention would remove the first twin, but only for aiokafka, which notices a closure while it is idle. It needs a round to every broker before the answer, and was not built.
