@@ -84,3 +84,20 @@ impl Catalog {
         joined.flatten().unwrap_or(id)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn generations_grow_with_the_journal_but_never_beyond_what_an_older_release_opens() {
+        let files_at = |level, sealed| {
+            let mut catalog = Catalog::default();
+            catalog.contents.level = FeatureLevel::new(level);
+            catalog.contents.sealed = (0..sealed).map(|it| (JournalId(it), 1)).collect();
+            catalog.generation_files()
+        };
+        assert_eq!([0, 200, 5000, 100_000].map(|it| files_at(5, it)), [8, 16, 256, 256]);
+        assert_eq!([0, 200, 5000, 100_000].map(|it| files_at(6, it)), [8, 16, 512, 4096]);
+    }
+}

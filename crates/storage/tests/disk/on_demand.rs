@@ -234,14 +234,16 @@ fn the_checkpoint_grows_far_more_slowly_than_the_history_that_stays_unsorted() {
         fleet.run(rounds, |_| None);
         (fleet.rig.files(".journal").len() as u64, fleet.rig.bytes_in("a.checkpoint"))
     };
-    let ((files, bytes), (more_files, more_bytes)) = (size_after(1500), size_after(4500));
+    let ((files, bytes), (more_files, more_bytes)) = (size_after(1500), size_after(13_000));
 
-    // A segment of each replica for each 256 files would be in proportion, as would one for each 8.
+    // The last generations then span 512 files.
+    assert!(more_files > 4096 + 512, "{more_files}");
     assert!(
-        more_files > 3 * files && more_bytes < 2 * bytes + 16 * more_files,
+        more_files > 8 * files && more_bytes < 3 * bytes + 16 * more_files,
         "{bytes}, {more_bytes}"
     );
     let before = fleet.rig.memory.operations();
     fleet.rig.restart();
     assert!(fleet.rig.memory.operations() - before < more_files / 2, "a restart reads old files");
+    fleet.assert_whole();
 }
