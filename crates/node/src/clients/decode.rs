@@ -311,7 +311,7 @@ mod tests {
         DECODED_BYTES.set(0);
         let frame = write(Compression::None, 30_000);
         for _round in 0..100 {
-            for request in [(); 10].map(|()| begin(&decoder, &metrics, &frame)) {
+            for request in [(); 11].map(|()| begin(&decoder, &metrics, &frame)) {
                 request.await.unwrap();
             }
             yield_now().await;
