@@ -93,6 +93,21 @@ A small C program read 512 MiB in pieces of 4 MiB, passed over them as a checksu
 
 No checked variant reaches an unchecked `sendfile`, so Kafka's cost is out of reach while every byte is verified.
 
+## The profile-guided build
+
+`cargo xtask package` trains on four variants of the tidewater load, which no row of the scorecard has: small batches, readers without sessions, TLS, and large batches. It took 15 minutes on the busy machine.
+The fleet then ran on it and on a release build, in turns. The machine's load was near 100, so only a ratio within each profile means anything:
+
+| samples in user space for each in the kernel | turn 1 | 2 | 3 |
+|---|---|---|---|
+| release | 1.53, overloaded | 1.45, overloaded | 1.62, overloaded |
+| profile-guided | 1.26, overloaded | 1.28 | 1.27 |
+
+That is a sixth of user space, or about a tenth of all. **It may be too high:** the release build was incremental, with 32 codegen units, and was linked dynamically. No quiet run was made, and none of code that the loads never run.
+
+- A node exits without its exit handlers, so the counters lie in a mapped file. Profiles of values are written only at exit, and made every file unreadable, so they are off. Indirect calls are therefore not promoted.
+- With thin LTO, the guided build crashed LLVM 22.1.2 while it emitted code. It has no LTO.
+
 ## Huge pages
 
 They stay off. With `MIMALLOC_ALLOW_THP=1`, one pair at 15,000/s took 77.7 µs against 77.5, and 20 MB more: what user space saved went to faults, in a run in which the heap still grew. Earlier and longer runs [gained 7%](network-threads.md#what-we-left).

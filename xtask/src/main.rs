@@ -34,7 +34,7 @@ enum Chore {
     /// Installs Apache Kafka, the stock clients and the test runner, under target/clients.
     Install,
     /// Builds a static binary, a Debian package and a container image, under target/package.
-    Package,
+    Package(package::Options),
 }
 
 fn main() -> ExitCode {
@@ -47,7 +47,7 @@ fn main() -> ExitCode {
         Chore::Scripts => _ = steps.take("scripts", scripts::check),
         Chore::Bugs => _ = steps.take("bugs", bugs::write_index),
         Chore::Install => _ = steps.take("install", suite::install),
-        Chore::Package => _ = steps.take("package", package::build),
+        Chore::Package(options) => _ = steps.take("package", || package::build(&options)),
     }
     steps.sum_up()
 }

@@ -1,7 +1,9 @@
 //! Builds what a release ships: a static binary, a Debian package and a container image.
 
+mod training;
+
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
@@ -9,22 +11,45 @@ use hawser_stock::{cargo, require, root, run};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
-pub fn build() -> Result<()> {
-    let (target, out) = (root().join("target"), root().join("target/package"));
+#[derive(clap::Args)]
+pub struct Options {
+    /// Builds once, without a profile of a running cluster. That takes a third of the time.
+    #[arg(long)]
+    unguided: bool,
+}
+
+pub fn build(options: &Options) -> Result<()> {
+    let out = root().join("target/package");
     fs::create_dir_all(&out)?;
-    // With a target named, the flags spare the procedural macros, which cannot be static.
-    let triple = format!("{}-unknown-linux-gnu", std::env::consts::ARCH);
-    let mut compile = cargo(&format!("build --locked --profile ship --target {triple}"));
-    compile.arg("--target-dir").arg(&target).current_dir(root());
-    run(compile.env("RUSTFLAGS", "-C target-feature=+crt-static"))?;
+    let profdata = if options.unguided { None } else { hawser_stock::llvm_profdata()? };
+    let guidance = match profdata {
+        Some(profdata) => {
+            let counting = compile(training::COUNTING_FLAGS)?;
+            training::train(&counting, &profdata, &root().join("target/training"))?
+        }
+        None => {
+            eprintln!("this build is not profile-guided; one that is needs `micromamba`");
+            String::new()
+        }
+    };
     let binary = out.join("hawser");
-    install(&target.join(triple).join("ship/hawser"), &binary, "755")?;
+    install(&compile(&guidance)?, &binary, "755")?;
     debian_package(&binary, &out)?;
     image(&binary, &out)?;
     for entry in fs::read_dir(out)? {
         println!("{}", entry?.path().display());
     }
     Ok(())
+}
+
+fn compile(flags: &str) -> Result<PathBuf> {
+    // With a target named, the flags spare the procedural macros, which cannot be static.
+    let triple = format!("{}-unknown-linux-gnu", std::env::consts::ARCH);
+    let target = root().join("target");
+    let mut compile = cargo(&format!("build --locked --profile ship --target {triple}"));
+    compile.arg("--target-dir").arg(&target);
+    run(compile.env("RUSTFLAGS", format!("-C target-feature=+crt-static {flags}")))?;
+    Ok(target.join(triple).join("ship/hawser"))
 }
 
 fn debian_package(binary: &Path, out: &Path) -> Result<()> {

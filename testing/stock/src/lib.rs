@@ -222,6 +222,12 @@ pub fn minio() -> Result<PathBuf> {
     conda_program("s3", "minio")
 }
 
+/// Merges the profiles that guide a build. It must be of the compiler's own LLVM, and comes from
+/// conda-forge. `None` without `micromamba`.
+pub fn llvm_profdata() -> Result<Option<PathBuf>> {
+    debian::is_on_path("micromamba").then(|| conda_program("llvm", "llvm-profdata")).transpose()
+}
+
 fn conda_program(name: &str, program: &str) -> Result<PathBuf> {
     let packages = sources(name).join("conda.txt");
     let folder = install_once(name, &[&packages], |folder| {
