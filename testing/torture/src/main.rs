@@ -172,7 +172,7 @@ impl Record {
         operator.inspect(|operator| operator.abort());
         let since = Moment::now();
         recorder.wait("every partition to take a write", || recorder.stall(since))?;
-        recorder.finish()
+        recorder.finish(|| Ok(()))
     }
 }
 

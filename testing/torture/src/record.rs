@@ -342,7 +342,10 @@ impl Recorder {
 
     /// Lets every write and move in flight end, reads each partition, and lets the readers catch
     /// up.
-    pub fn finish(&mut self) -> Result<()> {
+    ///
+    /// The balancer must come to rest by itself. But it goes by the traffic of the last minutes, so it may
+    /// wake again after the replicas have been noted. `stop_balancing` prevents that.
+    pub fn finish(&mut self, stop_balancing: impl Fn() -> Result<()>) -> Result<()> {
         self.site.is_stopping.store(true, Ordering::Relaxed);
         self.stock.iter_mut().for_each(StockClient::stop_writing);
         self.wait("the last writes to be answered", || {
@@ -358,6 +361,8 @@ impl Recorder {
             let address = orphans::destination(self.survey().addresses())?;
             Some(format!("one is on its way to {address}"))
         })?;
+        self.wait_for_rest()?;
+        self.wait("balancing to be off", || stop_balancing().err().map(|it| format!("{it:#}")))?;
         self.wait_for_rest()?;
         let mut last_visible = Vec::new();
         for partition in topics::all(&self.site.load) {

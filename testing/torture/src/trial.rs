@@ -344,7 +344,9 @@ impl Trial {
         std::mem::forget(self.sit_down());
         self.quorum()?;
         self.every_disk_online()?;
-        self.recorder.finish()?;
+        let bootstrap = self.nemesis.cluster().bootstrap();
+        let order = ["config", "set", "controller.auto_balance=false", "--bootstrap", bootstrap];
+        self.recorder.finish(|| self.nemesis.hawser(&order).map(drop))?;
         self.expect_no_casualty()?;
         self.verify()?;
         self.second_site.take().map_or(Ok(()), |it| it.conclude(&self.pen))?;
