@@ -10,22 +10,17 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
-- [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
-- [A disk that has just been opened can count as full for two seconds](disk-counts-as-full-before-its-first-credit.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
-- [A broker whose clocks have all stood still serves a revoked user until it hears another node](frozen-broker-serves-a-revoked-user.md)
 - [A restart or a move of any coordinator can hang a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
-- [In an open cluster, `disk open` is refused at a broker whose only disk hangs at its start](only-disk-hangs-in-an-open-cluster.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [A restore from a read-only store waits, although the disks have room](restore-waits-at-a-read-only-store.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
-- [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A transaction of which a batch was given up can still be shown in part](torn-transaction-shows-in-other-partitions.md)
@@ -33,6 +28,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Not fixed: no bug, or beyond any cure
 
+- [aiokafka's consumer hangs if it is stopped just after its coordinator has moved](aiokafka-cannot-stop-after-its-coordinator-has-moved.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
@@ -54,6 +50,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A test's paused broker answered](paused-broker-answers.md)
 - [The second site's memory grew during an hour of torture](second-sites-memory-grows.md)
 - [Six torture tests stalled for 30 s on a starved machine](six-torture-tests-stall-on-a-starved-machine.md)
+- [On disks that its load overfills, an outside scenario never saw the ISRs full](small-disks-swing-between-full-and-free.md)
 - [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
 - [Two stories pass only at some seeds](two-stories-pass-only-at-some-seeds.md)
 - [One quiet replica's unsorted history is slow to read](unsorted-history-is-slow-to-backfill.md)
@@ -119,6 +116,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An idempotent KafkaJS producer lost and doubled records after its topic was re-created](kafkajs-loses-records-in-a-re-created-topic.md)
 - [KafkaJS can lose or double a record if it sends at once after an abort](kafkajs-sends-at-once-after-an-abort.md)
 - [`hawser remove-broker` removed the last intact replica, if the others were severed](last-intact-replica-removed-beside-severed-ones.md)
+- [A late change passed a rival that had changed nothing](late-change-passes-a-rival-that-changed-nothing.md)
 - [Heartbeats that were read after a controller's restore let it fork the metadata](late-heartbeats-vouch-for-a-restored-controller.md)
 - [`hawser elect-unclean` prefers a bare skip to a late holder that had replaced the batch before it, and crashed before it noted a commit](late-holder-passes-for-a-released-replica.md)
 - [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
@@ -223,6 +221,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A Deny in Kafka's spelling did not shut out a certificate](deny-misses-a-certificate.md)
 - [An expired certificate still got new connections, by resuming its TLS session](expired-certificate-resumes-its-session.md)
 - [A user of the same topic could hold up another's transaction until it timed out](fellow-writer-holds-up-a-transaction.md)
+- [A broker whose clocks had all stood still took a revoked user's writes](frozen-broker-serves-a-revoked-user.md)
 - [A user could see another's new topic by guessing its id](guessed-topic-id-is-described.md)
 - [A node that was killed lost the audit log's last lines](kill-loses-audit-lines.md)
 - [A broker without logins that has missed the first ACL serves strangers over HTTP](leaseless-open-broker-serves-strangers.md)
@@ -407,6 +406,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A retry was not told its append time](retry-loses-its-append-time.md)
 - [A retry got a final error after its topic's settings had changed](retry-refused-after-settings-change.md)
 - [A retry was stored twice if its producer had a new login](retry-under-a-new-login-is-stored-twice.md)
+- [After a reversal, a waiting client created the replaced topic anew](reversed-topic-is-created-anew-by-a-client.md)
 - [Four recipes left out a step or a warning, and a log line blamed a suspension that had not happened](runbooks-leave-out-steps.md)
 - [A running `hawser consume` or `hawser produce` never learned that its topic had grown](running-commands-miss-new-partitions.md)
 - [A salvage forgot a skip, and `hawser elect-unclean` then deleted records that it did not name](salvage-forgets-a-skip.md)
@@ -431,6 +431,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser status` called an election due that waited for a dead disk](status-calls-a-waiting-election-due.md)
 - [`hawser status` can say Healthy while a node still has a controller's old address](status-is-healthy-amid-a-change-of-address.md)
 - [For a few seconds after a start, the status is healthy although a partition's only replica has a gap](status-learns-of-a-gap-seconds-late.md)
+- [A graceful stop of a partition's only replica doubled records](stopping-only-replica-doubles-records.md)
 - [A consumer that had never committed showed a lag of 0](stuck-new-group-shows-no-lag.md)
 - [A commit was acknowledged and aborted, if its coordinator had lost a part of its transaction and no leader showed that in time](survey-misses-a-forgotten-transaction.md)
 - [After an unclean election, turning tiering off and on set the earliest offset back](tiering-again-after-a-loss.md)
@@ -510,6 +511,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)
 - [`hawser controller add` with a broker's id cut that broker off, even after it was called off](controller-with-a-brokers-id.md)
 - [One heartbeat converted a classic group into gigabytes](converting-a-group-takes-gigabytes.md)
+- [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [A copy of a disk displaced the original, and a mistyped path became a disk](copy-of-a-disk-displaced-it.md)
 - [A copy took scarce cores from live writes](copy-takes-scarce-cores.md)
 - [A holder that was cut off kept the lead, if the others crashed with a batch of an epoch that it lacked](cut-off-holder-keeps-the-lead.md)
@@ -531,6 +533,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A DeleteGroups of 130,000 names helped to get a flooded broker fenced](deleting-many-groups-makes-a-long-step.md)
 - [Many large DescribeConfigs held up all writes](describing-configs-holds-up-writes.md)
 - [Batches that were too large to keep escaped every quota](discarded-batches-escape-the-quota.md)
+- [A disk that has just been opened can count as full for two seconds](disk-counts-as-full-before-its-first-credit.md)
 - [A disk without a free byte was not compacted if each segment had a live record](disk-without-a-free-byte-is-not-compacted.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [One send of KafkaJS failed if its transactional id went dormant after an abort](dormant-id-fails-a-send-of-kafkajs.md)
@@ -646,9 +649,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Amid a rolling upgrade, the new command line failed without naming the cause](new-command-line-fails-at-old-brokers.md)
 - [A slow partition whose leader kept changing never uploaded](new-leaders-put-off-uploads.md)
 - [A new partition was led by a broker that reached no follower, and took no writes](new-partition-led-by-a-cut-off-broker.md)
+- [A new producer costs more, the more there have been](new-producer-searches-every-page.md)
 - [No alert fired when the whole cluster was down](no-alert-for-a-dead-cluster.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [A node with both roles now and then refused its own disk as being in use](node-refuses-its-own-disk.md)
+- [`--node-secret-file` refused the file of a node whose secret is being changed](node-secret-in-rotation-is-refused-by-commands.md)
 - [Retention freed nothing of a partition that had no leader](offline-partition-keeps-expired-records.md)
 - [The controller's work grew with the number of offline replicas, until it could not keep up](offline-replicas-saturate-the-controller.md)
 - [After a coordinator had moved, sarama and aiokafka could not read their offsets](offset-fetch-hides-a-moved-coordinator.md)
@@ -657,6 +662,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [When all disks were full, the moves to one added broker never ended](one-added-broker-frees-no-full-disk.md)
 - [One misconfigured client kept other dropped addresses out of the log](one-client-hides-other-addresses.md)
 - [One user could fill a coordinator, and lock others out of their groups](one-user-fills-a-coordinator.md)
+- [In an open cluster, `disk open` is refused at a broker whose only disk hangs at its start](only-disk-hangs-in-an-open-cluster.md)
 - [After the controllers were restored, records were kept longer by the age of the backup](only-the-oldest-segment-is-dated.md)
 - [Far over the budget for producers, open transactions kept new producers out of a small table](open-transactions-shut-out-new-producers.md)
 - [An operator's command made restored controllers begin a second history, with one broker of three back](operator-command-begins-a-second-history.md)
@@ -712,6 +718,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a slow disk, the search for a retry's original took too long, or never ended](retry-search-starts-too-far-back.md)
 - [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
 - [Writes stalled for about 300 ms when a returned broker took its leaderships back](returned-broker-stalls-writes.md)
+- [A reversal did not say which configs the copies would lack](reversal-hides-changed-configs.md)
 - [`mirror reverse` demanded `--accept-loss` once the last records below the fork were compacted](reversal-takes-compaction-for-a-loss.md)
 - [The rolling upgrade failed as written](rolling-upgrade-fails-as-written.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
@@ -735,6 +742,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Skipped offsets crashed kafka-go, and could stall KafkaJS](skip-stops-consumers.md)
 - [Each skip of offsets made later backfills of its partition slower](skips-slow-later-backfills.md)
 - [A topic with a slow codec stopped writes to other topics](slow-codec-stops-other-topics.md)
+- [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [On a slow device, the journal did little but seal its files](slow-device-only-seals-journal-files.md)
 - [A slow disk kept its leaders, was called healthy, and was never replaced](slow-disk-keeps-leading.md)
 - [One replica that compacted more slowly than the leader kept all from purging tombstones](slow-replica-starves-purges.md)
@@ -770,6 +778,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An unclean election lost records that it did not name](unclean-election-understates-its-loss.md)
 - [Deleting a topic did not free a full disk whose journal files held uncommitted batches](uncommitted-batches-keep-a-disk-full.md)
 - [An uncommitted change in a controller's backup passed for a second history](uncommitted-change-in-a-backup.md)
+- [Before `hawser init`, controllers said to start peers that were running](unfounded-controllers-call-each-other-missing.md)
 - [Removing a quota of a kind that we lack was refused](unknown-quota-cannot-be-removed.md)
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
