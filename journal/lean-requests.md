@@ -1,6 +1,6 @@
 # Lean requests: the connection's task, Fetch, the archive and the build
 
-2027-01-10. Current. **A fleet event costs about a tenth less, where half was the target.** Reads of large batches are unchanged.
+2027-01-10. Current. **In three quiet turns a fleet event cost about a tenth less, where half was the target.** Reads of large batches are unchanged.
 
 **Method.** *Quiet* is the scorecard on a VM of its own. All else ran on four cores of a machine with a load of 30 to 70, with three brokers and disks in memory, and is **one profile of 6 s each**.
 Totals there move by 15% from run to run, so the tables give the disks' threads too, which these changes do not touch. The VMs have no counters of instructions. Figures are µs for an event, over all three brokers.
@@ -29,6 +29,7 @@ A request woke its task twice. Each wake-up polled a writer, a reader, an idle t
 So 1 saves 3 to 4 µs. **2 shows no gain in time,** and its two halves were not timed apart. It saves three allocations in decoding and answering, adds one, and took 4 MB off each broker in that run.
 
 *Quiet*, the fleet at 60,000/s for a minute, with 1 and the changes to Fetch and the archive: **95, 95 and 91 µs against 104, 111 and 97.** The p50 was 17.7, 25.7 and 23.2 against 22.3, 20.0 and 26.0, so the waits did not change.
+That is three turns against `b40d1411`, and the new build also had the traffic reports of `531dfed8`. Both builds were sorting on a saturated device, and ISRs shrank in most runs of each.
 
 A thread's count of decoded bytes was reset only once it had reached its limit. So every 4 MiB, the rest of a round's requests went to the decoding pool, and on busy machines waited a millisecond for a core. The count now begins anew long before. That was not timed.
 
