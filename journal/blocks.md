@@ -1,6 +1,6 @@
 # Blocks in place of batches, and what a batch costs without them
 
-2027-01-10. Current. **Replicating blocks lost. What was kept saves about 5 of an event's 80 µs, so the target of half is missed.** No format has changed.
+2027-01-10. Current. **Replicating blocks lost. What was kept saves about 5 of an event's 80 µs on a busy machine, so the target of half is missed.** No format has changed.
 
 **The problem.** An event of the fleet cost three replicas about 90 µs, half of it in user space, where a prototype without Kafka's protocol or recovery spends 3.
 The same bytes in large batches cost 7. We estimated that followers which journal whole blocks, and take their batches later, would save 20.
@@ -46,7 +46,7 @@ So a microsecond would have bought a second state for every follower, to be reco
 
 | change | commit | gain by itself, µs | from |
 |---|---|---|---|
-| The catalog takes durable batches in bulk: at 512 KiB, or before anybody looks at a log | `4e833548` | 2.7 to 3.6 | the journals' column above, five pairs |
+| The catalog takes durable batches in bulk: at 512 KiB, or before anybody looks at a log | `4e833548` | 2.7 to 3.6 | the journals' column above, and one pair on six brokers |
 | One batch needs no list, and a follower keeps its tail's room | `4ee423f9` | none seen | The allocator lost about 1.5 and `memmove` gained 1.2, since each item is now 144 bytes |
 | A small step uses one set of lists, and only the disks that it writes to | `c7d80cb7` | none seen, with four disks and rounds of 1 ms | With the row above, a step's allocations for a request fell from 24.4 to 11.0 in the simulator. It is meant for twelve disks and short steps, and was not timed there |
 | No second thread for the shards below six cores | the same | not timed | On 50 machines of four cores that thread ran for 6 s and waited for a core for 42, with the step waiting for it |
@@ -55,7 +55,7 @@ So a microsecond would have bought a second state for every follower, to be reco
 | Tails are evicted a megabyte at a time, and know their start | `4b4782c0` | 0 to 1.6 | the brokers' share in the same pairs, which is within the noise |
 | The catalog prefetches 16 logs together | `63b838c6` | 0.15 to 0.2 | switching, on the fleet and on dense |
 
-All but the last, against `b40d1411`, in user space: 57.3 to 54.2, 55.7 to 51.1, and 57.9 to 48.6 with starved threads. On a quiet machine, with the other changes of the same day and disks in memory, the fleet took 4.9, 4.8 and 4.9 cores, against 5.3, 4.9 and 5.2.
+All but the last, against `b40d1411`, in user space: 57.3 to 54.2, 55.7 to 51.1, and 57.9 to 48.6 with starved threads. On a quiet machine, with the other changes of the same day and disks in memory, the fleet took 4.9, 4.8 and 4.9 cores, against 5.3, 4.9 and 5.2. Those runs lasted 6 s, and their ranges touch. No quiet run has timed these changes alone.
 
 **The price is memory.** A disk holds up to 512 KiB more of bodies, and a long-lived batch keeps up to 16 KiB. In one pair the largest node had 174 MB against 167.
 An append that does not follow its log, which only our own bug could make, now panics when it is filed, and so after it has been reported durable.
