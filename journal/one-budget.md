@@ -52,6 +52,8 @@ Each row is the model just before and after that change. They were not timed apa
 
 ## On real devices
 
+**No move, rebuild, replay or surge has been timed on a quiet machine with this design.**
+
 A new broker was filled beside the fleet, on capped loop devices and four busy cores, one run each (`backfill fill --device cloud --event-bytes 8192 --partitions 100`). Copies this small are mostly ramp.
 
 | | GB | MB/s of spare | p99 before, during |

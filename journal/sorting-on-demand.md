@@ -18,7 +18,8 @@ The p99 was 240 to 545 ms over two minutes, and stayed flat without sorting. On 
 | **on demand** (`ba4f3419`) | 13.7, 15.4, 14.8 | 26.8, 28.0, 27.8 | 45, 63, 57 | 112, 119, 117 | 2.96, 2.80, 2.85 |
 
 **By itself it saved no bytes and no CPU.** The journal took what the device no longer needed: group commits grew more frequent (from 131 operations for a MB to 221), and each has its padding, its outline and zeros ahead.
-New files also replaced the ones that sorting used to free. With the journal's changes too, a capped cloud volume was sent 1.6 to 1.7 bytes for a byte, on a busy machine.
+New files also replaced the ones that sorting used to free. With the journal's changes too (`4bf12be3`), the same row had 1.66, 1.83 and 1.63 bytes for a byte, but a p99 of 393, 34 and 338.
+On `94242771`, three runs of nine had one stall of 1.5 to 3 s, about when retention first freed files, and the others a p99 of 27 to 36. **Its cause is unknown.** All folders now free many files at once, and a removal is charged its operations but not its bytes, so discards are one suspect.
 
 Sorting leaders loses on space as well. Their first copies stay in the journal, so a disk takes a third more, or needs a hole in each group commit.
 
