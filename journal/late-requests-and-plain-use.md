@@ -21,29 +21,24 @@ That rule had made the guards larger. It refused three kinds of plain use that K
 
 | lines | `ea781db6` | `b40d1411` | now |
 |---|---|---|---|
-| without tests | 1,378 | 1,456 | 1,358 |
-| with their unit tests | 1,422 | 1,557 | 1,432 |
+| without tests | 1,378 | 1,456 | 1,340 |
+| with their unit tests | 1,422 | 1,557 | 1,414 |
 
 Now that is `broker/late*`, `requests/doubts.rs`, `overtaking.rs` and `late_calls.rs`. The first column includes an estimated 210 lines in handlers. The others leave out what is still there, which shrank by about 40 lines.
 `produce/ownership*` is in no column. So the guards are barely smaller. Most of what is left in `writes.rs` spares KafkaJS or kafka-python 2 a refusal that they do not survive, and a story pins each such line.
 
-## A connection that has never idled
+## A connection that has idled
 
 A client that times out has left its connection silent. So a connection is marked for good once it has gone 2 s without a request. The mark must last, since a proxy can deliver two held requests together.
 
-- **Marked, with a client that repeats unseen** (Java, franz-go): a deletion, and an overtaken change of the metadata, are refused. That keeps their late DeleteGroups, DeleteRecords and DeleteTopics out.
-  It costs a reconnection, even if nothing was late: 150 to 200 ms for Java, and 230 to 340 ms for franz-go. One change of a config took franz-go 3.6 s, which we did not trace.
-- **Unmarked, with a client that would show a refusal:** a lowered retention, a rewind, and a commit after another's rewind or deletion are only probed.
-
-**A wrong guess.** We took an unmarked connection for proof. A tester killed a reader, which gives a commit up with no timeout, and set its successor's 90 back to 10 within 1.7 s.
-So a reader's step back is always refused. So is a lowered retention whose rival left the value as it was, since a cancelled purge looks like that.
-Two cases remain within those 2 s: a first commit without a leader epoch, and a lowering behind a restore that did change the value.
+Java and franz-go repeat a refused request unseen. So on a marked connection their deletions, and their overtaken changes of the metadata, are refused. That keeps their DeleteGroups, DeleteRecords and DeleteTopics out once those have timed out.
+It costs a reconnection, even if nothing was late: 150 to 200 ms for Java, and 230 to 340 ms for franz-go. One change of a config took franz-go 3.6 s, which we did not trace.
 
 ## Measured
 
-One run each, on a busy machine, with three brokers. "Now" is a development build. The loops have no fault.
+One run each, on a busy machine, with three brokers. The loops have no fault. The second column is a development build that spared unmarked connections, which [we took out](#tried-and-taken-out). So these requests are refused again, as in the first column.
 
-| | `b40d1411` | now | Kafka 4.4 |
+| | `b40d1411` | `f5533546` | Kafka 4.4, one broker |
 |---|---|---|---|
 | aiokafka lowers and restores a retention, 0.1 s apart: lowerings that raise | 23 of 40 | 0 of 40 | |
 | the same, 3 s apart | 4 of 8 | 5 of 8 | |
@@ -59,7 +54,9 @@ We no longer had those loops, and wrote new ones that give the same errors.
 
 - **`NOT_COORDINATOR` for librdkafka's refused commit** (`1e4dbe36`). We hoped that a new lookup would reset its wait to reconnect. Version 2.17 still waited 9.8 s, and 2.8 showed the error in 12 of 12 commits. Version 2.16 never waits there.
 - **Telling librdkafka's admin client from its consumer by a Metadata request** (`6b28cfc1`). It held in 40 of 40 rounds of one loop, and failed every run of another. A consumer that knows no topic sends ApiVersions, Metadata for no topics and OffsetCommit, just as the admin client does.
-- **Sparing the first commit of every client.** Five stories of late commits failed.
+- **Sparing a connection that has never idled** (`62db09f6` to `f5533546`). Its lowered retention, rewind, or commit behind a rewind was only probed, if its client would show a refusal. That cured the busy loops above.
+  We took the mark's absence for proof, but a killed process or a cancelled task gives a request up with no timeout. A tester set a successor's 90 back to 10 within 1.7 s.
+  Two narrower versions still let a first commit, a commit behind a rewind, and a lowering behind a real restore through. The last loses records, which is worse than an error that a repeat cures.
 
 ## What no rule cures
 
@@ -67,8 +64,9 @@ Each timely request has a late twin with the same bytes, on a connection with th
 
 | timely | its late twin | we | expected failure |
 |---|---|---|---|
-| An idle aiokafka, sarama or kafka-python client lowers, restores and lowers a retention, the last time at another broker | That last request came first, timed out, and was repeated and then reversed | refuse | `a_client_that_has_been_idle_lowers_and_restores_a_retention_at_any_broker` |
-| An idle librdkafka admin client rewinds a reader with its client id | A reader's first commit, behind its successor's | refuse | `librdkafkas_admin_client_does_so_after_an_idle_spell_too` |
+| An aiokafka, sarama or kafka-python client lowers, restores and lowers a retention, the last time at another broker | That last request came first, timed out, and was repeated and then reversed | refuse | `a_client_lowers_and_restores_a_retention_at_any_broker` |
+| A librdkafka admin client rewinds a reader with its client id | A reader's first commit, behind its successor's | refuse | `librdkafkas_admin_client_rewinds_a_reader_that_assigns_itself` |
+| A reader commits after its group's deletion | That commit came first, and brings the offset back | refuse | `a_reader_keeps_its_connection_after_its_groups_deletion` |
 | kafka-python 2 commits at a coordinator that has returned, after it has repeated an EndTxn at another | A further try of that EndTxn | refuse | `kafka_python_2_commits_although_two_transactions_have_spanned_a_move` |
 | A fixture re-creates its topic, writes, and purges it on an old connection | The purge was meant for the deleted topic | take | `a_deletion_of_all_records_that_librdkafka_has_given_up_spares_a_new_topic` |
 | A fixture deletes a group after its readers have committed | The deletion was given up before they began | take | `a_groups_deletion_that_librdkafka_has_given_up_spares_later_offsets` |

@@ -1,6 +1,6 @@
 # One rule for late requests
 
-Date: 2027-01-10. Status: current, but [a later entry](late-requests-and-plain-use.md) has fewer barriers, spares more plain use, and keeps more late deletions out. It replaces the rule of [abandoned requests](abandoned-requests.md), and keeps the barriers of [late requests](late-requests.md).
+Date: 2027-01-10. Status: current, but [a later entry](late-requests-and-plain-use.md) has fewer barriers, and keeps more late deletions out. It replaces the rule of [abandoned requests](abandoned-requests.md), and keeps the barriers of [late requests](late-requests.md).
 
 ## The problem
 

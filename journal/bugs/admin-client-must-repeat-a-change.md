@@ -6,8 +6,8 @@ Open in part. Found by two testers of the clients. Nothing is lost, and the repe
 
 **How it shows.** The connection is closed, which Java and franz-go meet with a repeat. librdkafka and aiokafka raise an error, and so do the others for some requests. It takes one of these:
 
-- The request [would undo](../one-rule-for-late-requests.md#the-rule) what another connection has done since its own was opened. That can be the same client's: aiokafka, sarama and kafka-python send a config to any broker, and are refused if they lower a retention that they have set at another, once their connection has been idle for 2 s, or if that setting changed nothing.
-  librdkafka's admin client is refused a rewind of a reader that assigns itself, also after an idle spell. [Both are spared in a busy loop](../late-requests-and-plain-use.md).
+- The request [would undo](../one-rule-for-late-requests.md#the-rule) what another connection has done since its own was opened. That can be the same client's: aiokafka, sarama and kafka-python send a config to any broker, and are refused if they lower a retention that they have set at another.
+  librdkafka's admin client is refused a rewind of a reader that assigns itself. [Sparing both in a busy loop let late requests through](../late-requests-and-plain-use.md#tried-and-taken-out).
 - It is a deletion or an overtaken change, and comes within 4 s of a pause, or as the first request within 130 s of a cut.
 
 **Fixed: a client that works alone.** Each broker named itself as the controller, so a lone librdkafka admin client failed 52 of 150 deletions. Now all name the same.

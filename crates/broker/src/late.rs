@@ -210,7 +210,6 @@ impl Late {
             index: if is_unknown { 0 } else { own.opened.index },
             connection: Some(id.0),
             client: own.client,
-            is_busy: !own.has_idled,
         };
         Sent {
             as_of,

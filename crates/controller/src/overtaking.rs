@@ -9,7 +9,6 @@
 //!
 //! Nothing here is stored. All subjects count as changed when a controller takes over.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
@@ -53,10 +52,8 @@ struct Subjects(Vec<(Subject, Use)>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Use {
-    /// Like `Replaces`, but it costs records. So it may not even follow its own client's change.
+    /// Like the next, but it costs records. So it may not even follow its own client's change.
     Destroys,
-    /// The same, but it leaves that as it is.
-    Defies,
     /// It replaces or deletes that, and so would undo another's change.
     Replaces,
     /// It would undo another's change of that, but changes only a part, or something that has come in its place.
@@ -85,9 +82,9 @@ impl Overtaking {
             *self = Self::after(index);
         }
         let contents = hash(hawser_format::encode(request, FeatureLevel::NEWEST));
-        let AsOf { index: since, connection, client, is_busy } =
+        let AsOf { index: since, connection, client } =
             as_of.unwrap_or(AsOf { index: u64::MAX, ..AsOf::default() });
-        let Subjects(subjects) = Subjects::of(cluster, request, is_busy);
+        let Subjects(subjects) = Subjects::of(cluster, request);
         let author = connection.map(|it| hash((id.boot, it)));
         let change = Change { index, contents, author, serial: id.serial, broker: id.boot, client };
         // The instances of a service often all ask for the same at once. That undoes nothing, except
@@ -104,7 +101,7 @@ impl Overtaking {
             None => self.forgotten,
             Some(last) if !is_rival(last) || may_repeat && last.contents == contents => 0,
             Some(last) => match usage {
-                Destroys | Defies if author.is_some() => Reply::UNDOES,
+                Destroys if author.is_some() => Reply::UNDOES,
                 Replaces | Follows if !is_by_same_client(last) => Reply::UNDOES,
                 _ => last.index,
             },
@@ -113,7 +110,7 @@ impl Overtaking {
             return Some(Reply::Overtaken(latest));
         }
         // Each is noted once, or the request would be taken for its own twin.
-        let changed = subjects.into_iter().filter(|it| !matches!(it.1, Defies | Follows | Names));
+        let changed = subjects.into_iter().filter(|it| !matches!(it.1, Follows | Names));
         for subject in changed.map(|it| it.0).collect::<BTreeSet<_>>() {
             // One that has passed only as the twin of another's, or of a later one, does not vouch for those behind it.
             let twin =
@@ -126,8 +123,7 @@ impl Overtaking {
 }
 
 impl Subjects {
-    /// A request that comes on a busy connection cannot have timed out.
-    fn of(cluster: &Cluster, request: &Request, is_busy: bool) -> Self {
+    fn of(cluster: &Cluster, request: &Request) -> Self {
         let mut all = Self::default();
         let name = |id: TopicId| cluster.topic(id).map(|it| it.name.as_str());
         match request {
@@ -151,15 +147,8 @@ impl Subjects {
                     all.add(Follows, ("deletion", name));
                     all.add_configs(hash(it.topic), it.replace_all, &it.edits);
                     for key in ["retention.ms", "retention.bytes", "cleanup.policy"] {
-                        let Some(order) = compare(cluster, it, key) else { continue };
-                        let (config, kept) = ((hash(it.topic), key), ("kept", it.topic, key));
-                        all.add(if order.is_lt() && !is_busy { Destroys } else { Changes }, config);
-                        // Its client may have given it up without a timeout, and restored what had not changed.
-                        match order {
-                            Ordering::Less => all.add(Defies, kept),
-                            Ordering::Equal => all.add(Changes, kept),
-                            Ordering::Greater => {}
-                        }
+                        let Some(shortens) = shortens(cluster, it, key) else { continue };
+                        all.add(if shortens { Destroys } else { Changes }, (hash(it.topic), key));
                     }
                 }
             }
@@ -218,23 +207,19 @@ impl Subjects {
     }
 }
 
-/// The new limit of the topic's retention against the old, if it sets that. A negative value sets no limit, and
-/// any other cleanup policy counts as less.
-fn compare(cluster: &Cluster, change: &ConfigChange, key: &str) -> Option<Ordering> {
+/// Whether it lowers this limit of the topic's retention, or changes its cleanup policy. A negative value sets no limit.
+/// `None` if it leaves that alone.
+fn shortens(cluster: &Cluster, change: &ConfigChange, key: &str) -> Option<bool> {
     let setting = TopicSetting::named(key)?;
     let old = setting.value_in(&cluster.topic(change.topic)?.settings);
     let new = match change.edits.iter().find(|it| it.0 == key) {
         Some((_, Edit::Set(value))) => value.clone(),
-        Some((_, Edit::Append(_) | Edit::Subtract(_))) => return Some(Ordering::Less),
+        Some((_, Edit::Append(_) | Edit::Subtract(_))) => return Some(true),
         None if !change.replace_all => return None,
         _ => setting.value_in(&Default::default()),
     };
     let limit = |value: &str| value.trim().parse().unwrap_or(u64::MAX);
-    Some(if key == "cleanup.policy" && new != old {
-        Ordering::Less
-    } else {
-        limit(&new).cmp(&limit(&old))
-    })
+    Some(if key == "cleanup.policy" { new != old } else { limit(&new) < limit(&old) })
 }
 
 fn of_access(change: &AccessChange) -> Subject {

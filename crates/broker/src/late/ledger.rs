@@ -95,7 +95,7 @@ impl Late {
     pub fn conflict_of_commit(
         &self,
         view: &View,
-        (own, source, shows_refusal): (&Evidence, Source, bool),
+        (own, source): (&Evidence, Source),
         commit @ &Commit { group, member, .. }: &Commit,
         (groups, elected_at): (&Groups, Option<Instant>),
     ) -> Conflict {
@@ -135,8 +135,6 @@ impl Late {
             return Conflict::Undoes;
         }
 
-        // librdkafka's admin client looks just like its consumer. Only a reader's step back is surely no plain use.
-        let is_spared = shows_refusal && !(own.has_idled || is_member || is_reader && goes_back);
         let author = author(own, commit);
         let judge = |subject: Subject, rival: Change| {
             let (is_newer, reverses) = (rival.connection > own.id, goes_back || rival.is_rewind);
@@ -150,7 +148,7 @@ impl Late {
                     reverses && (is_alike || is_newer && is_open)
                 }
             };
-            match (undoes && !is_spared, reverses || is_newer) {
+            match (undoes, reverses || is_newer) {
                 (true, _) => Conflict::Undoes,
                 (false, true) => Conflict::Overtaken(rival.at),
                 (false, false) => Conflict::None,

@@ -56,7 +56,7 @@ pub fn judge(
             return of_producer(Conflict::None);
         }
         OffsetCommit(it) => {
-            offset_commit::conflict(cx, (own(), sender), rights, header.version, it)
+            offset_commit::conflict(cx, (own(), sender.source), rights, header.version, it)
         }
         // A static member's late first try has no member id, and would fence the one that followed it.
         JoinGroup(it) if may(Read, &it.group_id) => {

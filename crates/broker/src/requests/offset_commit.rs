@@ -152,7 +152,7 @@ pub fn handle(
 
 pub fn conflict(
     cx: &Context,
-    (own, sender): (&Evidence, &Connection),
+    sender: (&Evidence, Source),
     rights: &Rights,
     version: i16,
     request: &OffsetCommitRequest,
@@ -165,7 +165,6 @@ pub fn conflict(
     let groups =
         cx.groups_with(&request.group_id).zip(elected_at).filter(|_| !offsets.valid.is_empty());
     let commit = commit(request, version, offsets.valid);
-    let sender = (own, sender.source, !sender.profile.repeats_after_error);
     groups.map_or(Conflict::None, |it| cx.late().conflict_of_commit(cx.view, sender, &commit, it))
 }
 

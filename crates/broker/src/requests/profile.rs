@@ -6,7 +6,7 @@
 //! decides how a request is refused, and not whether. A client that gives no name is only guessed at, so
 //! it gets nothing but what any client must expect: a later answer, an error, a closed connection, or its
 //! records from the leader. Only [`Profile::counts_offset_commits`] and [`Profile::writes_one_at_a_time`]
-//! trust it. A client that would show a refusal gets some benefit of the doubt while it cannot have timed out.
+//! trust it.
 
 use hawser_protocol::kafka::messages::ApiKey;
 

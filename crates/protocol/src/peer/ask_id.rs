@@ -18,14 +18,12 @@ pub struct AsOf {
     pub connection: Option<u64>,
     /// A hash of its user and client id.
     pub client: Option<u64>,
-    /// Its client is taken not to have timed out on it, since the connection has been in use ever since it was opened.
-    pub is_busy: bool,
 }
 
 hawser_format::schema! {
     struct AsOf {
         0 index: u64, 1 connection: Option<u64>,
-        2 client: Option<u64> [since 6, ignorable], 3 is_busy: bool [since 6, ignorable],
+        2 client: Option<u64> [since 6, ignorable],
     }
     fixed AskId { boot: Nonce, serial: u64 }
 }

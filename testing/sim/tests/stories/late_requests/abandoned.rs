@@ -255,8 +255,6 @@ fn a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated() {
     for (software, first) in clients.into_iter().flat_map(|it| [(it.0, Ok(())), it]) {
         let (mut sim, scans, _, coordinator) = billing();
         let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, software));
-        // Those two are spared until their connection has idled.
-        sim.run_for(seconds(if first == closure { 3 } else { 0 }));
         commit_as_reader(&mut sim, &reader, scans, 100);
         if first.is_ok() {
             sim.close(&reader);

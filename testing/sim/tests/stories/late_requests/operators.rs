@@ -50,45 +50,36 @@ fn a_new_coordinator_takes_a_rewind_of_what_is_older_than_the_connection() {
     assert_eq!(commit_on(&mut sim, &admin, scans, 7), Ok(()));
 }
 
-/// Both have its default client id, and the reader commits offsets without a leader epoch.
-#[test]
-fn librdkafkas_admin_client_moves_the_offset_of_a_reader_that_assigns_itself() {
-    let (mut sim, scans, _, coordinator) = billing();
-    let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));
-
-    for target in [7, 20, 7] {
-        assert_eq!(commit_on(&mut sim, &reader, scans, 100), Ok(()));
-        assert_eq!(commit_on(&mut sim, &admin, scans, target), Ok(()));
-    }
-}
-
-// A known bug: journal/bugs/admin-client-must-repeat-a-change.md
+// A known bug: journal/bugs/admin-client-must-repeat-a-change.md. Both have its default client id.
 #[test]
 #[should_panic = "left: Err(NetworkException)"]
-fn librdkafkas_admin_client_does_so_after_an_idle_spell_too() {
+fn librdkafkas_admin_client_rewinds_a_reader_that_assigns_itself() {
     let (mut sim, scans, _, coordinator) = billing();
     let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));
-    sim.run_for(seconds(3));
     commit_on(&mut sim, &reader, scans, 100).unwrap();
 
     assert_eq!(commit_on(&mut sim, &admin, scans, 7), Ok(()));
 }
 
-/// librdkafka 2.17 waits longer before each reconnection, up to 10 s.
-#[test]
-fn a_reader_commits_after_its_groups_deletion_unless_it_may_have_timed_out() {
+fn commit_behind_its_groups_deletion() -> Result<(), ErrorCode> {
     let (mut sim, scans, _, coordinator) = billing();
     let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));
     let deletion = DeleteGroupsRequest::default().with_groups_names(vec![GROUP.into()]);
-    commit_on(&mut sim, &reader, scans, 100).unwrap();
+    commit_on(&mut sim, &reader, scans, 50).unwrap();
+    assert_eq!(sim.request_on(&admin, &deletion, 2).unwrap().results[0].error_code, 0);
+    commit_on(&mut sim, &reader, scans, 100)
+}
 
-    let commits = [millis(200), millis(200), seconds(3)].map(|pause| {
-        sim.run_for(pause);
-        assert_eq!(sim.request_on(&admin, &deletion, 2).unwrap().results[0].error_code, 0);
-        commit_on(&mut sim, &reader, scans, 100)
-    });
+// The same bug. librdkafka 2.17 waits longer before each reconnection, up to 10 s.
+#[test]
+#[should_panic = "left: Err(NetworkException)"]
+fn a_reader_keeps_its_connection_after_its_groups_deletion() {
+    assert_eq!(commit_behind_its_groups_deletion(), Ok(()));
+}
 
-    assert_eq!(commits, [Ok(()), Ok(()), Err(ErrorCode::NetworkException)]);
+#[test]
+fn a_commit_that_was_given_up_a_moment_ago_brings_no_deleted_offset_back() {
+    assert!(commit_behind_its_groups_deletion().is_err());
 }
 
 #[test]

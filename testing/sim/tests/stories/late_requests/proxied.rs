@@ -1,8 +1,6 @@
 //! A proxy holds requests back and keeps their connection open, so every probe passes. None of the copies undoes a
 //! later change, and a client that still waits succeeds on its next connection.
 
-use std::time::Duration;
-
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
@@ -85,25 +83,24 @@ fn a_client_that_sends_its_changes_to_any_broker_is_not_refused() {
     }
 }
 
-fn lower_and_restore_at_each_broker(pause: Duration) {
+// A known bug: journal/bugs/admin-client-must-repeat-a-change.md. The next is its late twin.
+#[test]
+#[should_panic = "left: Err(NetworkException)"]
+fn a_client_lowers_and_restores_a_retention_at_any_broker() {
     let (mut sim, scans, _) = three_replicas();
     let pool = [A, B, C].map(|it| sim.open_with_id(it, "aiokafka", 0));
-    for (admin, config) in pool.iter().cycle().zip([BRIEF, WEEK].repeat(20)) {
-        sim.run_for(pause);
+    for (admin, config) in pool.iter().zip([BRIEF, WEEK, BRIEF]) {
         assert_eq!(set(&mut sim, admin, scans, config), Ok(()));
     }
 }
 
 #[test]
-fn a_busy_client_lowers_and_restores_a_retention_at_any_broker() {
-    lower_and_restore_at_each_broker(millis(200));
-}
+fn a_retention_that_was_given_up_a_moment_ago_is_not_lowered_behind_its_repeat_and_a_restore() {
+    let (mut sim, scans, _) = three_replicas();
+    let [delayed, other] = [A, B].map(|it| sim.open_with_id(it, "aiokafka", 0));
+    [BRIEF, WEEK].into_iter().for_each(|it| set(&mut sim, &other, scans, it).unwrap());
 
-// A known bug: journal/bugs/admin-client-must-repeat-a-change.md. Its late twin is in `a_late_config_undoes_no_later_value`.
-#[test]
-#[should_panic = "left: Err(NetworkException)"]
-fn a_client_that_has_been_idle_lowers_and_restores_a_retention_at_any_broker() {
-    lower_and_restore_at_each_broker(seconds(3));
+    assert!(set(&mut sim, &delayed, scans, BRIEF).is_err());
 }
 
 #[test]
@@ -326,14 +323,9 @@ fn commit_behind_a_successor(has_committed: bool, leader_epoch: i32) -> i64 {
 
 #[test]
 fn a_reader_that_was_killed_a_moment_ago_sets_no_offset_back() {
-    assert_eq!([commit_behind_a_successor(false, 0), commit_behind_a_successor(true, -1)], [90; 2]);
-}
-
-// A known bug: journal/bugs/late-change-looks-like-a-timely-one.md. librdkafka's admin client sends the same.
-#[test]
-#[should_panic = "left: 10"]
-fn nor_does_its_first_commit_without_a_leader_epoch() {
-    assert_eq!(commit_behind_a_successor(false, -1), 90);
+    for (has_committed, leader_epoch) in [(false, 0), (true, -1), (false, -1)] {
+        assert_eq!(commit_behind_a_successor(has_committed, leader_epoch), 90);
+    }
 }
 
 #[test]
