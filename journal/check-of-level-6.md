@@ -27,7 +27,7 @@ Clones were tried only by the outside scripts, and a mirror's password only by t
 | `4bf12be3` | The checker's `crowd-power-cuts`, `holes-deleting`, `mix-holes`, `sorting-power-cut` and `disks-fill-up` | Passed |
 | `4bf12be3` | `journal-recycled` | `invalid_run`: it waits for files to be sorted and reused, which no longer happens by default. [A patch](results/journal-recycled-needs-sorting.patch) sets the former default. It was not run again |
 | `4bf12be3` | The script of a lost log start, whose scene `f8a60b92` sets | Held |
-| `62db09f6` | A librdkafka reader is killed while a proxy holds its commit for 1.7 s, and its successor commits | **The offset went back from 90 to 10.** `b40d1411` had refused that commit. `f6593d82` does again, unless it is the reader's first and has no leader epoch |
+| `62db09f6` | A librdkafka reader is killed while a proxy holds its commit for 1.7 s, and its successor commits | **The offset went back from 90 to 10.** `b40d1411` had refused that commit. `f6593d82` did again, but for a reader's first without a leader epoch. `a1100cef` spares no busy connection, and was only read |
 | `f6593d82` | `deleting-under-fire`, `mix-deleting`, `late-requests`, `many-power-cuts` and `moves-under-fire`, with `storage.sort_delay=none` | Passed |
 | `f6593d82` | The outside groups `answers`, `damage`, `mirrors` and `tiering`, 17 of the 19 in `once`, and the three late changes behind a proxy | All held. The other two were cut off by the run's time limit |
 
@@ -41,7 +41,8 @@ Each scenario ran with one seed.
 | Three planted bugs that followed their files | The same edits, by reading. They were not compiled |
 | The long life's first reader | Stricter: it now checks that both readers share the group |
 | `a_send_that_fails_in_one_partition_is_appended_in_no_other`, the two `an_impossible_*` stories, and the refused replication factor | As strict. They no longer compare the position, which a refusal now advances, or they try both orders |
-| `a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated` | **Weaker** for librdkafka and kafka-python 3, which it now lets idle first. That led to the find above, whose rest has an expected failure |
+| `a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated` | It was weaker for a while, since it let the connection idle first. That led to the find above, and it is as it was again |
+| The stories of `a1100cef` | Stricter about late requests. Three cases of plain use that had passed are expected failures again |
 | The dead disk's replicas | They may now be rebuilt anywhere. It still demands that all are |
 | The story of a move that does not end | As strict: writes must resume 100 ms sooner |
 | Torture's end, which turns balancing off | As strict: the balancer must still come to rest by itself first. But nothing now shows one that wakes again for ever |
