@@ -61,6 +61,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [The simulator works out for itself what may be gone](what-may-be-gone.md)
 - [The torture checker's own account of what may be gone](torture-lifetimes.md)
 - [Fuzz targets that cannot rot](fuzzing.md)
+- [The judge of share groups comes before them](share-judge.md)
 
 ## Moves
 
@@ -71,10 +72,12 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Moves, drains, rebuilds and the bad day on separate machines](moves-nobody-feels.md)
 - [Copying from every holder, within a window for each disk](copying.md)
 - [One schedule for each device](device-schedule.md)
+- [One budget for each device, and one for the cores](one-budget.md)
 - [Backfill is paced by the kernel's round trips](link-pacing.md)
 - [A machine's usual delay is no limit](usual-delay.md)
 - [What limits a copy](what-limits-a-copy.md)
 - [Placement, repair and balance](placement.md)
+- [Balancing by traffic](balance-by-traffic.md)
 
 ## Groups, transactions and compaction
 
@@ -87,6 +90,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Telling a late request from the next transaction's](late-requests.md)
 - [Asking the connection whether its client still waits](abandoned-requests.md)
 - [One rule for late requests](one-rule-for-late-requests.md)
+- [Fewer barriers, and what plain use may be spared](late-requests-and-plain-use.md)
 - [One state for each producer, and one function](producer-state-machine.md)
 - [One place for what differs by client](client-profiles.md)
 - [Compaction on which copies cannot disagree](compaction.md)
@@ -120,7 +124,9 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [What a sequence number proves](producer-sequences.md)
 - [Which batch is a retry, and whose producer it is](retries.md)
 - [One admission queue, and one rule for slow or dead](admission.md)
+- [Admission by what can be served](admission-by-connection.md)
 - [Comparing replicas with each other](slow-replicas.md)
+- [A slow replica, against what the others show](slow-against-the-background.md)
 - [Pushing back on clients](pushing-back.md)
 - [A retry storm, and taking turns on the link](retry-storm.md)
 - [How a broker's work is dealt to threads](threads.md)
@@ -139,6 +145,10 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [One keyed hash for a batch's fingerprint](one-hash.md)
 - [A slimmer step, the sleeps, and why a dense broker needs shards](slim-step.md)
 - [Shards under one owner](shards.md)
+- [One clock for a write](one-clock.md)
+- [Sort only what pays](sorting-on-demand.md)
+- [Blocks in place of batches, and what a batch costs without them](blocks.md)
+- [Lean requests: the connection's task, Fetch, the archive and the build](lean-requests.md)
 - [The scale targets on one machine](scale-on-one-machine.md)
 
 ## Seeing
@@ -163,6 +173,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [A second reading of the checks that were eased or changed](eased-checks.md)
 - [Feature level 5, checked from outside](check-of-level-5.md)
 - [The tests that level 6 changed, read a second time](second-reading-of-level-6.md)
+- [Feature level 6, tried by somebody who wrote none of it](check-of-level-6.md)
 - [What the fixes of feature level 5 cost](cost-of-level-5.md)
 - [Past runs of the checks](past-verification.md)
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)
