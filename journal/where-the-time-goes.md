@@ -66,3 +66,48 @@ So: give each broker less to do (no sorting, fewer hand-offs, no fresh pages), a
 
 **Weak points.** The generators' own lag had a p99 of 57 to 108. Some began the bad day up to 59 s late, so the faults met less than the whole load. The four that gave up left their events unchecked,
 and are left out of that column. Histograms were rounded to two digits.
+
+## After it: `02be78cc`
+
+That commit has [sorting on demand](sorting-on-demand.md), [one timetable](one-clock.md), [cheaper](blocks.md) [requests](lean-requests.md), [admission by connection](admission-by-connection.md) and [balancing by traffic](balance-by-traffic.md).
+It ran on a new set of machines, and `b40d1411` ran after it on the same ones.
+
+**It still does not hold, and at this size it is hardly better.** A broker writes two fifths less and computes a tenth less. The p99 is the same, and the last generator finished later.
+All figures are kept, of [the new](results/where-the-time-goes/after.md) and [the old](results/where-the-time-goes/before-again.md).
+
+| | a third | two thirds | whole, calm | `b40d1411`, calm | whole, bad day |
+|---|---|---|---|---|---|
+| **The limit:** the load lasts, s | 30 | 30 | 90 | 90 | 180 |
+| half of the generators had their last answer, s | 30.9 | 35.5 | 111 | 122 | 206 |
+| 90% had | 31.0 | 36.8 | 171 | 128 | 230 |
+| the last had | 31.4 | 37.4 | 177 | 134 | 241 |
+| acknowledged a second | 501,000 | 987,000 | 1,434,000 | 1,431,000 | 1,471,000 |
+| **The limit** for a request: on idle machines; with the echoes under this load | 13; 29 | 13; 51 | 13; 70 | 13; 50 | 13; 59 |
+| a request: the typical one | 80 | 180 | 311 | 422 | 251 |
+| the slowest 1% | 1,204 | 10,027 | 49,021 | 51,905 | 56,099 |
+| Produce inside a broker, mean: the median broker; 90%; the last | 59; 99; 157 | 127; 201; 418 | 173; 255; 529 | 201; 271; 354 | 151; 192; 378 |
+| **The first 90% of brokers, cores of four:** Hawser computes | 0.96 | 1.24 | 1.33 | 1.47 | 1.16 |
+| of that, maintenance; journals | 0.02; 0.35 | 0.03; 0.45 | 0.05; 0.43 | 0.39; 0.29 | 0.05; 0.27 |
+| sending and receiving in the tunnel, and the kernel's threads | 1.28 | 1.37 | 1.44 | 1.40 | 1.45 |
+| stolen by the host | 0.48 | 0.46 | 0.45 | 0.42 | 0.38 |
+| idle | 1.26 | 0.92 | 0.77 | 0.71 | 1.00 |
+| Hawser's threads that are waiting for a core | 0.7 | 1.2 | 1.5 | 2.3 | 1.3 |
+| the device is busy, %; MB/s written; MB/s sent | 34; 45; 36 | 31; 77; 70 | 33; 110; 102 | 41; 181; 98 | 30; 101; 93 |
+| waiting, the median broker: for an fsync; for a bare echo; from append to commit | 10; 11; 57 | 14; 22; 119 | 16; 32; 161 | 16; 22; 180 | 15; 26; 138 |
+| **The last 10%:** cores stolen | 1.11 | 1.53 | 1.52 | 1.53 | 1.04 |
+| their processors' time for fixed work, over the others' | 1.6 | 1.4 | 1.4 | 1.5 | 1.6 |
+| the events that they lead, over the others' | 1.05 | 0.79 | 0.56 | 0.57 | 0.85 |
+
+An idle round trip was 3 here. At a third and at two thirds, `b40d1411` had a p50 of 91 and 151, and a p99 of 1,106 and 7,700. Some of its generators began up to 45 s late,
+and some began the new code's bad day 77 s late. Both made the load lighter. All 50 generators checked every event of these phases. Six had not finished a last one, a stampede, when we stopped.
+
+## What stands in the way
+
+- **The tail is a few starved machines, and we still give them a full share.** The last tenth lose 1.5 cores to their hosts, and their processors are slower by half. They acknowledge little more than half as much as the others,
+  so their producers' queues grow for as long as the load lasts. That is the p99 of 49 s, while nine brokers in ten average under 255 ms. The detector now marked disks of ten brokers as slow.
+  But a broker without leaders keeps up, is cleared within seconds, and gets them all back. **Leaders should be shared out by what a broker has shown that it can take.** That was not built.
+- **The typical request is four times the limit, and waits.** A commit takes five echoes, where it needs one and an fsync. It waits for the slower of two followers, over links that carry 100 MB/s,
+  and for threads that wait for a core about as long as they run. We did not time those parts separately: that needs a probe of each stage that works across machines.
+- **The journals took back two fifths of what sorting saved:** 0.29 to 0.43 of a core. It fell to 0.27 in the bad day, by when files were being reused. So we suspect new files, whose extents must be converted and whose pages allocated.
+- **The slow disk is now found,** within a second of its first stall. But it was cleared three times in two and a half minutes, and each time stalled again.
+- **These machines cannot show 100 ms on 50 brokers.** The tunnel takes more CPU than Hawser does, and a bare echo's p99 is 116. [150 brokers](many-machines.md) have met it on quieter hosts, with a third of this load each.
