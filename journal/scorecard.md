@@ -83,3 +83,32 @@ The file is written in the dev profile. At `bea69921`, a release build on anothe
 
 - The counts follow the simulator's delays. The change to how clusters are founded moved them by up to 6% (the readers' group commits), mostly by under 2%, although the dice are reset before each load. So a difference of that size says nothing by itself.
 - A wrong guess: values made from the simulated time were thought unique enough. The checks know a record by its value across partitions, and took four batches of one request for duplicates.
+
+## The fleet after the work on waiting and cost
+
+`hawser-bench card fleet` at full length, in turns, on a quiet VM of 32 EPYC cores. No run was marked, and no ISR shrank.
+
+| | `96250ee2` | `ea781db6` | Kafka | target | |
+|---|---|---|---|---|---|
+| p50 | 11.8, 12.9, 13.8 | 26.9, 33.3, 43.8 | 10.1, 9.5, 10.6 | 0.75 of Kafka's | **missed:** 1.28 |
+| p99 | 26, 52, 37 | 163, 165, 255 | 57, 27, 45 | 0.5 of Kafka's | **missed:** 0.83, and the ranges overlap |
+| p99.9 | 41, 191, 65 | 237, 328, 465 | 122, 47, 144 | 0.5 of Kafka's | **missed:** 0.54, likewise |
+| the worst broker's worst minute | 29, 119, 43 | 184, 183, 319 | 94, 31, 75 | | |
+| µs for an event, of the processes | 107, 109, 114 | 91, 87, 96 | 365, 374, 369 | 0.5 of the old | **missed:** 1.19 |
+| of the machine | 128, 126, 130 | 93, 89, 97 | 360 to 369 | | 1.38 of the old |
+| device bytes for a byte | 1.97, 1.87, 1.82 | 2.52, 2.52, 2.47 | 1.06, 1.07, 1.05 | 1.5 | **missed** |
+| operations for a MB | 264, 229, 212 | 127, 102, 59 | 5.5, 5.6, 5.5 | | |
+| memory, MB | 286, 316, 314 | 222, 236, 279 | about 7,100 | no more than the old | **missed** |
+
+**CPU rose, although requests became cheaper.** Our reading: a device that is no longer full of sorting takes twice as many group commits, and each has its price. The doubled operations fit that.
+
+Runs of 60 s came before these:
+
+| | p99 | |
+|---|---|---|
+| `4bf12be3` | 393, 34, 338 | Not traced. It had the balancer, and still the old pacer |
+| `94242771` | 1,925, 28, 999 | Each large figure is one stall of all writers, of 1.5 to 3 s, 42 to 56 s after the load began |
+| the same, without balancing | 33, 27, 1,090 | So balancing is not their cause |
+| `f9ac6bff`, on another VM | 32, 36, 27 | No stall |
+
+The stalls were all on one VM, and no older build ran there, so its device may be the cause, or our writing fewer zeros ahead. One full run above had a stall of 0.25 s at about the same age. Two tries to catch the kernel's stacks caught only the pauses of the warm-up.
