@@ -13,6 +13,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
+- [While a large cluster is founded, a controller can warn of lost decisions](founding-warns-of-lost-decisions.md)
 - [A restart or a move of any coordinator can hang a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
@@ -23,6 +24,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
+- [A broker that is short of CPU keeps its full share, and its producers fall behind for minutes](starved-broker-keeps-its-share.md)
 - [A transaction of which a batch was given up can still be shown in part](torn-transaction-shows-in-other-partitions.md)
 - [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
 
