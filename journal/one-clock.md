@@ -4,7 +4,7 @@
 
 **The problem.** A write passed four sleeping rounds and the journal's own rest, each on a clock of its own. Sealing a file held writes for six fsyncs, and the device was sent 1.8 to 3 bytes for each byte stored.
 
-**The outcome.** With disks in memory the fleet's median fell from 10.8 to 7.9 ms, for no more CPU. On one device under 24 folders it fell only from 13.5 to 12.4, and **misses the target of 8.2**: [that device alone takes 2.6 to 4.4 ms](#what-stands-in-the-way). The device's bytes fell from 2.85 to about 1.7.
+**The outcome.** With disks in memory the fleet's median fell from 10.8 to 7.9 ms, for no more CPU. On one device under 24 folders it fell only from 13.5 to 12.4, and **misses the target of about 8**: [that device alone takes 2.6 to 4.4 ms](#what-stands-in-the-way). [At full length](#at-full-length) the tail, the CPU and the bytes miss theirs too.
 
 *Quiet* runs had a 32-core VM to themselves, whose device is ext4 without a journal. *Busy* ones shared such a machine with compilers, where one binary's median ranged from 11 to 28 ms, so they count only for bytes and operations. Waits are in ms.
 
@@ -44,6 +44,22 @@ So the wake-ups double, the messages stay as few, and a feed or a pull waits for
 `4bf12be3` also has cheaper requests and steps, so **the timetable's own CPU is not known**. All brokers had one clock. With clocks apart a message waits a quarter of a round for a look, on average; that is reasoned, and was not timed.
 
 With 12 peers or more a round lasts 4 ms [as before](rounds.md), with three looks. The beat then equals the round, so half of the group commits pay for the looks. That was not timed either. Without a crowd nothing has changed.
+
+## At full length
+
+`hawser-bench card fleet`, quiet, three turns. `96250ee2` has other work too, above all sorting on demand.
+
+| | p50 | p99 | p99.9 | µs an event: the nodes; the machine | device bytes for a byte |
+|---|---|---|---|---|---|
+| **`96250ee2`** | 11.8, 12.9, 13.8 | 26, 52, 37 | 41, 191, 65 | 107, 109, 114; 126 to 130 | 1.97, 1.87, 1.82 |
+| `ea781db6` | 27, 33, 44 | 163, 165, 255 | 237, 328, 465 | 91, 87, 96; 89 to 97 | 2.52, 2.52, 2.47 |
+| Kafka | 10.1, 9.5, 10.6 | 57, 27, 45 | 122, 47, 144 | 365, 374, 369 | 1.06, 1.07, 1.05 |
+
+**The CPU rose by a fifth, and the machine's by more than a third.** A device that sorting no longer fills takes two to four times the operations. We take the kernel's part for ext4 marking new extents as written, which the zeros used to spare it, but have no profile of that.
+
+**One stall is untraced.** In three of nine shorter runs all writers stood still once, for 1.5 to 3 s, 42 to 56 s after the load began. One of the runs above had 0.25 s at that time. Our guesses are the host's [change of speed](deferring.md#the-device-has-two-speeds), which more bytes used to bring on within the warm-up, and slow discards.
+
+In runs of 30 s, with nothing beside them, the depot had a p50 of 14.2 to 14.3 and a p99 of 23 to 27, and the standard load 5.6 to 6.2 and 12 to 18. Their group commits are small, and the device was sent 7.7 and 5.3 bytes for a byte.
 
 ## What stands in the way
 
