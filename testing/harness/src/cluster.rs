@@ -182,6 +182,11 @@ impl Cluster {
         node.for_each(|node| node.command[0] = binary.display().to_string());
     }
 
+    /// Makes commands run another build from now on.
+    pub fn install_command_line(&mut self, binary: &Path) {
+        binary.clone_into(&mut self.binary);
+    }
+
     /// Starts a node that is not running, and waits until it is ready.
     pub fn restart(&mut self, id: u32) -> Result<()> {
         self.spawn(id)?;

@@ -30,6 +30,17 @@ enum Command {
         #[arg(long, value_enum, default_value_t)]
         variety: Variety,
     },
+    /// Upgrade a cluster of an earlier release under load and faults, roll it back, and upgrade it for good
+    Upgrade {
+        /// That release's `hawser`
+        #[arg(long, value_name = "BINARY")]
+        from: PathBuf,
+        #[arg(long)]
+        seed: u64,
+        /// Rounds of faults at each mix of the releases
+        #[arg(long, default_value_t = 1)]
+        rounds: u32,
+    },
     /// Run one fresh seed after another
     Soak(Soak),
     /// Put load on a cluster that something else breaks, and write its history
@@ -98,6 +109,9 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Run { seed, rounds, variety } => {
             trial::random(seed, rounds, variety).map(|it| println!("passed: {it}"))
+        }
+        Command::Upgrade { from, seed, rounds } => {
+            trial::upgrade(&from, seed, rounds).map(|it| println!("passed: {it}"))
         }
         Command::Soak(soak) => soak.run(),
         Command::Record(record) => record.run(),

@@ -223,6 +223,10 @@ impl Nemesis {
         self.cluster.install(id, binary);
     }
 
+    pub fn install_command_line(&mut self, binary: &Path) {
+        self.cluster.install_command_line(binary);
+    }
+
     /// Starts a stopped node, which must exit with an error. Returns what it logged.
     pub fn start_in_vain(&mut self, id: u32) -> Result<String> {
         let logged = self.cluster.node(id).log_text().len();

@@ -9,6 +9,7 @@ mod second_site;
 mod setup;
 mod slots;
 mod telling;
+mod upgrade;
 mod variety;
 
 use std::fs;
@@ -26,6 +27,7 @@ use locks::Locks;
 use second_site::SecondSite;
 pub use setup::{Root, Setup};
 pub use telling::{FAILURES_KEPT, random, run};
+pub use upgrade::upgrade;
 pub use variety::Variety;
 
 use crate::history::{Event, Moment, Partition};
@@ -70,10 +72,10 @@ impl Trial {
         let stacks = setup.variety != Variety::Usual;
         let turnover = setup.variety == Variety::Changing;
         let scope = Scope { brokers: setup.brokers, network, disks, stacks, turnover };
-        let locks = (setup.variety == Variety::Secure).then(|| Locks::forge(dir)).transpose()?;
+        let locks = setup.variety.is_secure().then(|| Locks::forge(dir)).transpose()?;
         let shape = locks.iter().fold(setup.shape(dir)?, |shape, locks| locks.fit(shape));
         let arguments = locks.iter().flat_map(Locks::arguments).collect();
-        let nemesis = Nemesis::start(shape, dir, scope, sandbox, arguments)?;
+        let nemesis = Nemesis::start(shape.clone(), dir, scope, sandbox, arguments)?;
         let login = locks.as_ref().map(|it| it.admit_clients(nemesis.cluster())).transpose()?;
         let brokers: Vec<_> =
             nemesis.cluster().brokers().filter_map(|it| it.kafka.clone()).collect();
@@ -94,10 +96,9 @@ impl Trial {
             let rng = StdRng::seed_from_u64(setup.moves.unwrap_or_default());
             recorder.runtime().spawn(store::interrupt(folder, rng, pen.clone(), desk.clone()));
         }
-        let is_mirrored = matches!(setup.variety, Variety::Mirrored | Variety::TieredMirrored);
-        let second_site = is_mirrored.then(|| {
+        let second_site = setup.variety.is_mirrored().then(|| {
             let (source, seed) = (nemesis.cluster().bootstrap(), setup.moves.unwrap_or_default());
-            SecondSite::start(source, setup.shape(dir)?, dir, seed, pen.clone())
+            SecondSite::start(source, shape, locks.as_ref(), dir, seed, pen.clone())
         });
         Ok(Self {
             recorder,

@@ -46,6 +46,15 @@ impl Locks {
         ]
     }
 
+    /// What `hawser mirror create` needs to log in at its source.
+    pub fn mirror_arguments(&self) -> Vec<String> {
+        self.arguments().iter().map(|it| it.replacen("--", "--from-", 1)).collect()
+    }
+
+    pub fn kcat_arguments(&self) -> Vec<String> {
+        self.admin.rdkafka_settings().iter().map(|it| format!("-X{it}")).collect()
+    }
+
     /// An HTTP address with the password in it.
     pub fn unlock(&self, http: &str) -> String {
         format!("{ADMIN}:{}@{http}", Login::PASSWORD)

@@ -49,6 +49,8 @@ pub struct Setup {
     pub oversized: Option<u64>,
     pub load: Load,
     pub variety: Variety,
+    /// The binary of an earlier release, which founds the cluster and any second site.
+    pub founder: Option<PathBuf>,
 }
 
 /// What becomes of a story on a machine that refuses namespaces or mounts.
@@ -74,6 +76,7 @@ impl Default for Setup {
             oversized: None,
             load,
             variety: Variety::Usual,
+            founder: None,
         }
     }
 }
@@ -123,10 +126,12 @@ impl Setup {
         let settings = settings.copied().chain(tick.map(|_| QUICK_TICK));
         let settings = settings.chain(self.variety.settings());
         let shape = settings.fold(Cluster::builder(), |shape, (key, value)| shape.set(key, value));
+        let mut shape = self.founder.iter().fold(shape, Builder::binary);
         if let Some(store) = self.store(dir) {
-            return Ok(shape.set("tiering.url", format!("file://{}", store.display())));
+            shape = shape.set("tiering.url", format!("file://{}", store.display()));
         }
-        if self.variety != Variety::Crowded {
+        // A mirror keeps its password under that secret.
+        if !matches!(self.variety, Variety::Crowded | Variety::SecureMirrored) {
             return Ok(shape);
         }
         let secret = dir.join("node.secret");

@@ -54,6 +54,8 @@ pub enum Variety {
     Mirrored,
     /// A second site mirrors the load of `tiered`, and tiers its copies to the same store
     TieredMirrored,
+    /// Both sites of `tiered-mirrored` have the TLS, passwords and ACLs of `secure`
+    SecureMirrored,
     /// Default settings, and enough bytes that journal files fill up. Takes gigabytes
     Heavy,
 }
@@ -67,13 +69,23 @@ impl Variety {
             | Self::Secure
             | Self::Careless
             | Self::Heavy => Vec::new(),
-            Self::Sorting | Self::Changing | Self::Tiered | Self::TieredMirrored => {
-                SORTING.to_vec()
-            }
+            Self::Sorting
+            | Self::Changing
+            | Self::Tiered
+            | Self::TieredMirrored
+            | Self::SecureMirrored => SORTING.to_vec(),
             Self::Unsorted => UNSORTED.to_vec(),
             Self::Crowded => CROWDED.to_vec(),
             Self::Expiring => EXPIRING.to_vec(),
         }
+    }
+
+    pub(super) fn is_secure(self) -> bool {
+        matches!(self, Self::Secure | Self::SecureMirrored)
+    }
+
+    pub(super) fn is_mirrored(self) -> bool {
+        matches!(self, Self::Mirrored | Self::TieredMirrored | Self::SecureMirrored)
     }
 
     /// What the checks must know of those settings.
@@ -114,7 +126,9 @@ impl Variety {
             Self::Secure => Load { compresses: true, idles: true, ..load },
             Self::Expiring => Load { expires_quickly: true, careless: true, ..load },
             Self::Careless => Load { careless: true, short_sessions: true, ..load },
-            Self::Tiered | Self::TieredMirrored => Load { tiers: true, compresses: true, ..load },
+            Self::Tiered | Self::TieredMirrored | Self::SecureMirrored => {
+                Load { tiers: true, compresses: true, ..load }
+            }
             _ => load,
         }
     }

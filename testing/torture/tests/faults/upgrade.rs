@@ -16,18 +16,6 @@ use crate::tell;
 
 const BROKERS: [u32; 3] = [1, 2, 3];
 
-fn restart_as(trial: &mut Trial, binary: &Path, nodes: &[u32]) -> Result<()> {
-    for &node in nodes {
-        trial.inject(&Fault::Terminate(node))?;
-        trial.progress()?;
-        trial.nemesis().install(node, binary);
-        trial.lift(&Fault::Terminate(node))?;
-        trial.heal()?;
-        trial.quorum()?;
-    }
-    Ok(())
-}
-
 fn hawser(trial: &mut Trial, binary: &Path, arguments: &str) -> Result<String> {
     let mut command = std::process::Command::new(binary);
     command
@@ -75,27 +63,27 @@ fn a_cluster_is_upgraded_rolled_back_and_upgraded_for_good_under_load() -> Resul
     let (old, new) = (&hawser_harness::binary()?, &next.hawser);
     let set_owner = "topic create owned --partitions 1 --set owner=depot";
     tell(Setup::default(), |trial| {
-        restart_as(trial, new, &[1001, 1002, 1003, 1, 2])?;
+        trial.restart_as(new, &[1001, 1002, 1003, 1, 2])?;
         expect_words(trial, old, "features describe", "Level 7 is blocked:\n  broker 3 supports")?;
         expect_words(trial, new, "features upgrade", "broker 3 supports feature levels 4 to 6")?;
-        restart_as(trial, new, &[3])?;
+        trial.restart_as(new, &[3])?;
         expect_words(trial, new, "features upgrade --dry-run", "nothing has changed")?;
         expect_words(trial, new, set_owner, "needs feature level 7")?;
         ensure!(releases(trial, new)? == vec![Value::Null; 3]);
 
         // The old build reads all that the new one has written. The controllers go first, so that
         // new brokers also meet old controllers, and one of those brokers registers with them.
-        restart_as(trial, old, &CONTROLLERS)?;
-        restart_as(trial, new, &[1])?;
+        trial.restart_as(old, &CONTROLLERS)?;
+        trial.restart_as(new, &[1])?;
         expect_words(
             trial,
             new,
             "features upgrade",
             "controller 1001 supports feature levels 4 to 6",
         )?;
-        restart_as(trial, old, &BROKERS)?;
+        trial.restart_as(old, &BROKERS)?;
 
-        restart_as(trial, new, &[CONTROLLERS, BROKERS].concat())?;
+        trial.restart_as(new, &[CONTROLLERS, BROKERS].concat())?;
         expect_words(trial, new, "features upgrade", "rises from 6 to 7")?;
         hawser(trial, new, set_owner)?;
         trial.disk_reader = Some(next.torture.clone());
@@ -127,7 +115,7 @@ fn a_cluster_is_upgraded_rolled_back_and_upgraded_for_good_under_load() -> Resul
         trial.heal()?;
 
         // The new fields outlive every controller's process.
-        restart_as(trial, new, &CONTROLLERS)?;
+        trial.restart_as(new, &CONTROLLERS)?;
         expect_words(trial, new, "topic settings owned", "depot")?;
         ensure!(releases(trial, new)? == ["0.2.0".into(), Value::Null, Value::Null]);
         Ok(())
