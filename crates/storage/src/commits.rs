@@ -11,7 +11,7 @@
 
 mod aside;
 mod brake;
-mod cadence;
+pub mod cadence;
 mod findings;
 mod order;
 mod request;

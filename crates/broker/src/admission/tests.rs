@@ -152,6 +152,19 @@ fn nor_do_commits_that_take_many_times_the_queue_time() {
 }
 
 #[test]
+#[should_panic = "still queued"] // See `journal/bugs/slow-commits-leave-a-long-queue.md`.
+fn their_queue_is_short_again_within_thirty_seconds() {
+    for latency in [800 * MS, 1600 * MS] {
+        let mut rig = Rig::flooded(8e6, latency);
+        rig.run_for(Duration::from_secs(150));
+        rig.latency = 5 * MS;
+        rig.run_for(Duration::from_secs(30));
+        let queued = rig.busy_until - rig.now;
+        assert!(queued < 5 * QUEUE_TIME, "{queued:?} of work is still queued after {latency:?}");
+    }
+}
+
+#[test]
 fn fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick() {
     let mut rig = Rig::flooded(8e6, 1600 * MS);
     (0..8).for_each(|_| rig.queue.note_fsync(400 * MS));

@@ -1,6 +1,7 @@
 //! The pacer against a [`model`] of fast, rented and slow devices. Rates are in MB/s.
 
 mod model;
+mod steady;
 
 use std::time::Duration;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, ReplicaId};
 
+use crate::commits::cadence::{Cadence, Commit};
 use crate::pacer::{Class, Cores, Cost, Device, Direction, Pacer};
 
 const STEP: Duration = Duration::from_micros(250);
@@ -43,6 +44,13 @@ pub const SLOW: Kind = Kind {
     steps_per_commit: 100,
 };
 
+impl Kind {
+    pub fn capped_at(self, mb_per_s: f64) -> Self {
+        let per_second = Bucket { bytes: mb_per_s * MB, ..self.per_second };
+        Self { per_second, steps_per_refill: CLOUD.steps_per_refill, ..self }
+    }
+}
+
 /// Background work that never runs out.
 #[derive(Clone, Copy)]
 pub enum Work {
@@ -63,6 +71,9 @@ pub struct Scene {
     pub saved_refills: f64,
     /// By the second.
     pub live_mb_per_s: fn(u32) -> f64,
+    /// If set, live writes do not vary, and the journal looks for them at intervals of so many steps. Only
+    /// its own [`Cadence`] then keeps it to the device's operations.
+    pub steady_steps: Option<u32>,
     pub writes_wait: fn(u32) -> bool,
     /// The cores can handle so much background work before the broker's thread has to wait for one.
     pub spare_core_mb_per_s: f64,
@@ -79,6 +90,8 @@ pub struct Scene {
 pub struct Outcome {
     /// From a write's arrival to the end of its fsync.
     pub p99_ms: u128,
+    /// A producer waits for three devices, and may have to wait for the commit before its own.
+    pub p998_ms: u128,
     pub mb_per_s: Vec<f64>,
 }
 
@@ -184,6 +197,7 @@ impl Scene {
             flush: Duration::ZERO,
             saved_refills: 1.0,
             live_mb_per_s,
+            steady_steps: None,
             writes_wait: |_| false,
             spare_core_mb_per_s: f64::INFINITY,
             work: work.to_vec(),
@@ -207,10 +221,13 @@ impl Scene {
         let (mut buckets, mut commit) = (Vec::new(), None::<(Transfer, Vec<Instant>)>);
         let (mut arrived, mut arrived_bytes, mut waits) = (Vec::new(), 0.0, Vec::new());
         let (mut flush, mut core_queue_bytes) = (now..now, 0.0_f64);
+        let mut cadence = Cadence::default();
+        // Steady writes would otherwise keep the pacer's intervals in step with the refills.
+        let phase = draw(seed) + self.steady_steps.map_or(0, |_| 270);
         for step in 0..self.measured_s.end * STEPS_PER_S {
             let (second, luck) = (step / STEPS_PER_S, draw(step ^ draw(seed) << 16));
             now = now + STEP;
-            if step == 0 || (step + draw(seed)).is_multiple_of(self.device.steps_per_refill) {
+            if step == 0 || (step + phase).is_multiple_of(self.device.steps_per_refill) {
                 self.refill(&mut buckets);
             }
             if step == self.measured_s.start * STEPS_PER_S {
@@ -241,6 +258,13 @@ impl Scene {
                     for pacer in others.chain([&mut pacer]) {
                         pacer.note_commit(it.began_at, now - it.began_at, it.cost.written_bytes, 1);
                     }
+                    cadence.note_commit(Commit {
+                        began_at: it.began_at,
+                        took: now - it.began_at,
+                        bytes: it.cost.written_bytes,
+                        batches: writes.len(),
+                        background_bytes: pacer.background_bytes(),
+                    });
                     waits.extend(writes.into_iter().map(|at| now - at));
                 }
                 done += after.iter_mut().map(|it| it.finish(&mut buckets)).sum::<u64>();
@@ -248,8 +272,12 @@ impl Scene {
             }
             let bytes = (self.live_mb_per_s)(second) * MB * STEP.as_secs_f64();
             arrived.extend((bytes > 0.0).then_some(now));
-            arrived_bytes += bytes * f64::from(luck % 201) / 100.0;
-            let is_due = step % self.device.steps_per_commit == 0 || arrived_bytes > 4.0 * MB;
+            arrived_bytes +=
+                bytes * f64::from(self.steady_steps.map_or(luck % 201, |_| 100)) / 100.0;
+            let is_due = match self.steady_steps {
+                Some(steps) => step % steps == 0 && now >= cadence.next_at,
+                None => step % self.device.steps_per_commit == 0 || arrived_bytes > 4.0 * MB,
+            };
             if commit.is_none() && is_due && !arrived.is_empty() {
                 let share = (4.0 * MB / arrived_bytes).min(1.0);
                 let writes = arrived.drain(..(arrived.len() as f64 * share) as usize).collect();
@@ -268,8 +296,9 @@ impl Scene {
         waits.sort_unstable();
         let rate =
             |it: &Worker| (it.bytes as f64 / MB / self.measured_s.len() as f64 * 10.0).round();
-        let p99_ms = waits.get(waits.len() * 99 / 100).map_or(0, Duration::as_millis);
-        Outcome { p99_ms, mb_per_s: workers.iter().map(|it| rate(it) / 10.0).collect() }
+        let [p99_ms, p998_ms] =
+            [990, 998].map(|it| waits.get(waits.len() * it / 1000).map_or(0, Duration::as_millis));
+        Outcome { p99_ms, p998_ms, mb_per_s: workers.iter().map(|it| rate(it) / 10.0).collect() }
     }
 
     fn refill(&self, buckets: &mut Vec<Bucket>) {
