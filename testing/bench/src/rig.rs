@@ -28,18 +28,7 @@ const REMOTE_EVICTION_INTERVAL: Duration = Duration::from_secs(6);
 
 /// Kafka did best with this heap, pre-touched.
 pub const BEST_KAFKA_HEAP_GIB: u32 = 6;
-/// Its best tuning, room for thousands of producers to connect at once, and retention that acts
-/// within a short run.
-const KAFKA_SETTINGS: &[&str] = &[
-    "num.io.threads=4",
-    "num.replica.fetchers=1",
-    "socket.send.buffer.bytes=-1",
-    "socket.receive.buffer.bytes=-1",
-    "replica.socket.receive.buffer.bytes=-1",
-    "socket.listen.backlog.size=4096",
-    "log.retention.check.interval.ms=5000",
-    "log.segment.delete.delay.ms=1000",
-];
+const KAFKA_SETTINGS: &str = include_str!("../kafka.properties");
 const SYNCED_KAFKA_SETTINGS: &[&str] =
     &["log.flush.interval.messages=1", "num.replica.fetchers=4", "log.index.interval.bytes=65536"];
 
@@ -163,7 +152,7 @@ impl Rig {
             eprintln!("{system}: starting {} brokers with {} disks each", load.brokers, load.disks);
         }
         let kafka = |extra: &[&str]| {
-            let settings = KAFKA_SETTINGS.iter().chain(extra).map(|&it| it.to_owned());
+            let settings = KAFKA_SETTINGS.lines().chain(extra.iter().copied()).map(str::to_owned);
             let settings = settings.chain(options.settings.clone()).collect();
             let Load { brokers, disks, .. } = *load;
             let shape = KafkaShape { brokers, disks, controllers: CONTROLLERS, settings };

@@ -1,0 +1,222 @@
+"""Runs the fleet on separate machines, on several systems in turn, each on a new cluster.
+
+    python3 turns.py --me a --brokers a,b,c,d,e,f --generators g,h,i --start UNIX_SECONDS \
+        --bench ./hawser-bench --data /mnt/disk-0/turns --out results \
+        new,./hawser,120,200000 old,../old/hawser,120,200000 kafka,jars,120,40000
+
+Start the same command on every machine, each with its own --me. They keep step by their clocks.
+The first three generators also run the controllers. --data is emptied before and after each turn.
+
+A turn is NAME,PROGRAM,SECONDS,RATE[+RATE...][,KEY=VALUE...]. PROGRAM is a build of hawser, a folder
+of Kafka's jars, or `stub`. The first generator's NAME.txt has the figures.
+"""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO
+
+CONTROLLERS = 3
+FIRST_CONTROLLER = 1001
+RETENTION_S = 45
+# From a turn's start until the load's; beyond the measured part of each rate; after the last one.
+START_S, RATE_SLACK_S, END_S = 25, 5, 20
+KAFKA_CLUSTER_ID = "aGF3c2VyLXMtcml2YWwtMQ"
+# With ../kafka.properties, this is the scorecard's tuning.
+KAFKA_JVM = (
+    "-XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHeapOccupancyPercent=35 "
+    "-XX:+ExplicitGCInvokesConcurrent -XX:MaxInlineLevel=15"
+)
+# It gives way to any other thread at once, and Linux counts its time as `nice`.
+SPIN = ["nice", "chrt", "--idle", "0", "sh", "-c", "while :; do :; done"]
+HERE = Path(__file__).parent
+
+
+@dataclass
+class Turn:
+    name: str
+    program: str
+    seconds: int
+    rates: list[str]
+    settings: list[str]
+
+    @classmethod
+    def parse(cls, text: str) -> "Turn":
+        name, program, seconds, rates, *settings = text.split(",")
+        return cls(name, program, int(seconds), rates.split("+"), settings)
+
+    def is_kafka(self) -> bool:
+        return Path(self.program).is_dir()
+
+    def warm_up_s(self) -> int:
+        return 40 if self.is_kafka() else 10
+
+    def length_s(self) -> int:
+        return START_S + self.warm_up_s() + len(self.rates) * (self.seconds + RATE_SLACK_S) + END_S
+
+
+class Machine:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.me: str = options.me
+        self.brokers: list[str] = options.brokers.split(",")
+        self.generators: list[str] = options.generators.split(",")
+        self.controllers = dict(enumerate(self.generators[:CONTROLLERS], FIRST_CONTROLLER))
+        nodes = dict(enumerate(self.brokers, 1)) | self.controllers
+        self.id = next((id for id, host in nodes.items() if host == self.me), 0)
+        self.is_broker = self.me in self.brokers
+        self.rack = f"zone-{(self.id - 1) % options.zones}" if options.zones else ""
+        self.bench: str = options.bench
+        self.device: list[str] = ["--device", options.device] if options.device else []
+        self.keeps_awake: bool = options.keep_awake
+        self.data, self.out = Path(options.data), Path(options.out)
+
+    def bootstrap(self) -> str:
+        return ",".join(f"{it}:9092" for it in self.brokers)
+
+    def voters(self) -> list[str]:
+        return [f"{id}@{host}:9093" for id, host in self.controllers.items()]
+
+    def hawser(self, turn: Turn, scratch: Path, log: IO[str]) -> list[str]:
+        config = scratch / "node.toml"
+        config.write_text(
+            f"cluster = 'turns'\nid = {self.id}\ndisks = ['{self.data}']\n"
+            f"roles = ['{'broker' if self.is_broker else 'controller'}']\n"
+            f"controllers = {self.voters()}\n"
+            "security.allow_unauthenticated = true\n"
+            "listen = { kafka = '0.0.0.0:9092', peer = '0.0.0.0:9093', http = '0.0.0.0:9094' }\n"
+            f"advertise = {{ kafka = '{self.me}:9092', peer = '{self.me}:9093' }}\n"
+            + (f"rack = '{self.rack}'\n" if self.rack and self.is_broker else "")
+        )
+        if self.id == FIRST_CONTROLLER:
+            # Builds before feature level 6 lack this command, and need none.
+            init = [turn.program, "init", "--config", str(config)]
+            subprocess.run(init, stdout=log, stderr=log, check=False)
+        return [turn.program, "node", f"--config={config}", *(f"--set={s}" for s in turn.settings)]
+
+    def kafka(self, turn: Turn, scratch: Path, log: IO[str]) -> list[str]:
+        listener = "PLAINTEXT://{}:9092" if self.is_broker else "CONTROLLER://{}:9093"
+        lines = [
+            f"node.id={self.id}",
+            f"process.roles={'broker' if self.is_broker else 'controller'}",
+            f"controller.quorum.voters={','.join(self.voters())}",
+            "controller.listener.names=CONTROLLER",
+            "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT",
+            f"listeners={listener.format(self.me)}",
+            f"log.dirs={self.data}",
+            f"metadata.log.dir={scratch}/metadata",
+            "default.replication.factor=3",
+            *([f"broker.rack={self.rack}"] if self.rack and self.is_broker else []),
+            (HERE.parent / "kafka.properties").read_text(),
+            *turn.settings,
+        ]
+        config = scratch / "server.properties"
+        config.write_text("\n".join(lines))
+        heap = "-Xms6g -Xmx6g -XX:+AlwaysPreTouch" if self.is_broker else "-Xmx1g"
+        java = ["java", "-cp", f"{turn.program}/*", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
+        tool = ["kafka.tools.StorageTool", "format", "--cluster-id", KAFKA_CLUSTER_ID]
+        subprocess.run([*java, *tool, "--config", str(config)], stdout=log, stderr=log, check=True)
+        return [*java, *heap.split(), *KAFKA_JVM.split(), "kafka.Kafka", str(config)]
+
+    def node(self, turn: Turn, scratch: Path, log: IO[str]) -> list[str]:
+        if turn.program == "stub":
+            return [self.bench, "stub", f"--brokers={self.bootstrap()}", f"--id={self.id}"]
+        return (self.kafka if turn.is_kafka() else self.hawser)(turn, scratch, log)
+
+    def watchers(self, turn: Turn, pid_file: Path) -> dict[str, list[str]]:
+        http = [] if turn.is_kafka() or turn.program == "stub" else ["localhost:9094"]
+        neighbour = self.brokers[self.id % len(self.brokers)]
+        sample = [sys.executable, str(HERE / "sample.py"), str(pid_file), "9101", neighbour, *http]
+        export = [self.bench, "export", str(self.data), str(pid_file)]
+        return {"jsonl": sample, "export": export + [f"--metrics={it}" for it in http]}
+
+    def load(self, turn: Turn) -> list[str]:
+        options = {
+            "rate": ",".join(turn.rates),
+            "seconds": turn.seconds,
+            "warm-up": turn.warm_up_s(),
+            "retention": RETENTION_S,
+            "bootstrap": self.bootstrap(),
+            "hosts": ",".join(f"{it}:9100" for it in self.brokers),
+            "generators": len(self.generators),
+            "meet": f"{self.generators[0]}:9200",
+            "place": self.generators.index(self.me),
+            "out": self.out / turn.name,
+        }
+        given = (f"--{name}={value}" for name, value in options.items())
+        return [self.bench, "speed", "fleet", *given, *self.device]
+
+    def take(self, turn: Turn, start: float) -> None:
+        with ExitStack() as stack:
+
+            def output(suffix: str) -> IO[str]:
+                return stack.enter_context((self.out / f"{turn.name}.{suffix}").open("w"))
+
+            self.data.mkdir(parents=True)
+            stack.callback(shutil.rmtree, self.data)
+            scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+            for core in os.sched_getaffinity(0) if self.keeps_awake else []:
+                stack.enter_context(running(["taskset", "-c", str(core), *SPIN], sys.stderr))
+            if self.is_broker or (self.id and turn.program != "stub"):
+                log = output("log")
+                pid = stack.enter_context(running(self.node(turn, scratch, log), log))
+                (self.out / "node.pid").write_text(str(pid))
+            if self.is_broker:
+                for suffix, command in self.watchers(turn, self.out / "node.pid").items():
+                    stack.enter_context(running(command, output(suffix)))
+                fill_page_cache(self.data.parent)
+            else:
+                sleep_until(start + START_S)
+                stack.enter_context(running(self.load(turn), output("txt")))
+            sleep_until(start + turn.length_s() - RATE_SLACK_S)
+
+
+@contextmanager
+def running(command: list[str], log: IO[str]) -> Iterator[int]:
+    with subprocess.Popen(command, stdout=log, stderr=log) as process:
+        try:
+            yield process.pid
+        finally:
+            process.kill()
+
+
+def fill_page_cache(folder: Path) -> None:
+    """As after hours of work. A VM also pays its host for each page that it touches anew."""
+    with (folder / "ballast").open("ab") as ballast:
+        ballast.truncate(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"))
+    subprocess.run(["cat", folder / "ballast"], stdout=subprocess.DEVNULL, check=True)
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(moment - time.time(), 0))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    for name in ("me", "brokers", "generators", "bench", "data", "out"):
+        parser.add_argument(f"--{name}", required=True)
+    parser.add_argument("--start", type=float, required=True)
+    parser.add_argument("--device", help="what the brokers' disks are capped to, such as cloud")
+    parser.add_argument("--zones", type=int, help="deals the brokers to so many racks")
+    # On a crowded host, a core that has slept waits for milliseconds. See journal/the-number.md.
+    parser.add_argument("--keep-awake", action="store_true", help="as with the kernel's idle=poll")
+    parser.add_argument("turns", type=Turn.parse, nargs="+")
+    options = parser.parse_args()
+    machine, start = Machine(options), options.start
+    machine.out.mkdir(parents=True, exist_ok=True)
+    for turn in options.turns:
+        sleep_until(start)
+        print(turn.name, "starts at", round(start), "and lasts", turn.length_s(), flush=True)
+        machine.take(turn, start)
+        start += turn.length_s()
+
+
+if __name__ == "__main__":
+    main()
