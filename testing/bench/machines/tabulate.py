@@ -16,8 +16,7 @@ from typing import Any
 Sample = dict[str, Any]
 # Threads that use less of a core than this get no row.
 LEAST_CORES = 0.01
-# Only the loops of `turns.py --keep-awake` run as `nice`, so that counts as idle.
-BUSY = ("user", "system", "irq", "softirq")
+BUSY = ("user", "nice", "system", "irq", "softirq")
 
 
 def quantile(values: list[float], share: float) -> float:
@@ -66,7 +65,7 @@ CAUSES: dict[str, Figure] = {
     "cores stolen by the host": lambda it: it.cores("steal"),
     "cores of the broker": Broker.running,
     "cores of the kernel's threads and others": lambda it: it.cores(*BUSY) - it.running(),
-    "cores idle": lambda it: it.cores("idle", "iowait", "nice"),
+    "cores idle": lambda it: it.cores("idle", "iowait"),
     "the processor's time for fixed work, us": lambda it: mean(s["probe_us"] for s in it.samples),
     "a disk's write until fsynced, mean ms": lambda it: it.mean_ms("disk_fsync_wait_seconds"),
     "a bare echo, median ms": lambda it: it.echo_ms(0.5),

@@ -35,8 +35,6 @@ KAFKA_JVM = (
     "-XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHeapOccupancyPercent=35 "
     "-XX:+ExplicitGCInvokesConcurrent -XX:MaxInlineLevel=15"
 )
-# It gives way to any other thread at once, and Linux counts its time as `nice`.
-SPIN = ["nice", "chrt", "--idle", "0", "sh", "-c", "while :; do :; done"]
 HERE = Path(__file__).parent
 
 
@@ -75,7 +73,6 @@ class Machine:
         self.rack = f"zone-{(self.id - 1) % options.zones}" if options.zones else ""
         self.bench: str = options.bench
         self.device: list[str] = ["--device", options.device] if options.device else []
-        self.keeps_awake: bool = options.keep_awake
         self.data, self.out = Path(options.data), Path(options.out)
 
     def bootstrap(self) -> str:
@@ -162,8 +159,6 @@ class Machine:
             self.data.mkdir(parents=True)
             stack.callback(shutil.rmtree, self.data)
             scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
-            for core in os.sched_getaffinity(0) if self.keeps_awake else []:
-                stack.enter_context(running(["taskset", "-c", str(core), *SPIN], sys.stderr))
             if self.is_broker or (self.id and turn.program != "stub"):
                 log = output("log")
                 pid = stack.enter_context(running(self.node(turn, scratch, log), log))
@@ -205,8 +200,6 @@ def main() -> None:
     parser.add_argument("--start", type=float, required=True)
     parser.add_argument("--device", help="what the brokers' disks are capped to, such as cloud")
     parser.add_argument("--zones", type=int, help="deals the brokers to so many racks")
-    # On a crowded host, a core that has slept waits for milliseconds. See journal/the-number.md.
-    parser.add_argument("--keep-awake", action="store_true", help="as with the kernel's idle=poll")
     parser.add_argument("turns", type=Turn.parse, nargs="+")
     options = parser.parse_args()
     machine, start = Machine(options), options.start
