@@ -13,6 +13,7 @@ mod fault;
 mod features;
 mod group;
 mod init;
+mod may_stop;
 mod migrate;
 mod mirror;
 mod node;
@@ -51,6 +52,8 @@ pub enum Command {
     Cluster(cluster::Command),
     /// Show brokers, disks, under-replicated partitions and moves
     Status(status::Arguments),
+    /// Say whether a node may be stopped now, without stopping writes or leaving a single copy
+    MayStop(may_stop::Arguments),
     /// Show which topics, users and clients cause the load
     Top(top::Arguments),
     /// Create, list, describe, change or delete topics
@@ -110,6 +113,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(arguments) => init::run(&arguments)?,
         Command::Cluster(command) => cluster::run(command)?,
         Command::Status(arguments) => return status::run(&arguments),
+        Command::MayStop(arguments) => return may_stop::run(&arguments),
         Command::Top(arguments) => top::run(&arguments)?,
         Command::Topic(arguments) => topic::run(arguments)?,
         Command::Produce(arguments) => produce::run(&arguments)?,

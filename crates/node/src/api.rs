@@ -16,6 +16,8 @@ pub const METRICS: &str = "/metrics";
 pub const HEALTH: &str = "/health";
 /// GET: [`Health`], with status 200 if it is ready and 503 if not.
 pub const READY: &str = "/ready";
+/// With this query, a broker is [`READY`] only while its replicas are in sync.
+pub const IN_SYNC: &str = "in-sync";
 /// GET, for the console: brokers, disks, topics, traffic and the event log.
 pub const CLUSTER: &str = "/api/cluster";
 /// GET, for the console: every group's lag.

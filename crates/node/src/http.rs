@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Path, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
@@ -167,8 +167,12 @@ async fn health(State(node): Node) -> Json<Health> {
     })
 }
 
-async fn ready(node: Node) -> (StatusCode, Json<Health>) {
-    let health = health(node).await;
+async fn ready(node: Node, uri: Uri) -> (StatusCode, Json<Health>) {
+    let (collector, mut health) = (Arc::clone(&node.status_collector), health(node).await);
+    if health.ready && uri.query() == Some(api::IN_SYNC) {
+        let asking = collector.thread.clone().spawn(collector.is_in_sync(health.node));
+        health.ready = asking.await.unwrap_or(false);
+    }
     (if health.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, health)
 }
 

@@ -65,6 +65,7 @@ pub struct StatusCollector {
     recorder: Recorder,
     overview: Cache<Option<Arc<Overview>>>,
     lags: Cache<Option<(Vec<GroupLag>, Vec<u32>)>>,
+    is_in_sync: Cache<bool>,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<Answer>>>,
 }
@@ -93,6 +94,7 @@ impl StatusCollector {
             machines,
             overview: Cache::new(OVERVIEW_FRESHNESS),
             lags: Cache::new(LAG_FRESHNESS),
+            is_in_sync: Cache::new(OVERVIEW_FRESHNESS),
             // A random start, so that a late answer to an earlier process is not taken for an
             // answer to this one.
             next_id: AtomicU64::new(rand::random()),
@@ -182,6 +184,15 @@ impl StatusCollector {
     /// `None` unless this node has a broker that is stepping.
     pub async fn own_metadata(&self) -> Option<Cluster> {
         self.machines.broker.as_ref()?.inspect(|it| it.cluster().clone()).await
+    }
+
+    /// Whether no partition waits for this node's replica. If its broker does not say, that is unknown.
+    pub async fn is_in_sync(self: Arc<Self>, own_id: NodeId) -> bool {
+        let look = async {
+            let cluster = self.own_metadata().await;
+            cluster.is_some_and(|it| !it.partitions().any(|(_, it)| it.waits_for(own_id)))
+        };
+        self.machines.broker.is_none() || self.is_in_sync.get(look).await
     }
 
     /// `None` unless this node is the active controller.

@@ -1,6 +1,6 @@
 //! Tells an operator what is wrong, and what each thing is waiting for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Broker, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId, PartitionId};
@@ -46,8 +46,13 @@ impl StatusSources<'_> {
         let mut under_replicated: Vec<_> = index.under_replicated.iter().copied().collect();
         under_replicated.extend(self.in_sync_but_incomplete());
         let (mut by_danger, mut under_min_isr) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let mut spare_brokers = BTreeSet::from_iter(pending.cluster().brokers().map(|it| it.id));
         for &id in &under_replicated {
             let partition = pending.partition(id);
+            // The others here have a gap, which any of their replicas may be needed to fill.
+            if partition.needs_whole_isr() || !index.under_replicated.contains(&id) {
+                partition.in_sync().for_each(|it| _ = spare_brokers.remove(&it.node));
+            }
             let in_sync = rules::brokers_in_sync(partition.replicas.iter());
             under_min_isr +=
                 u32::from(partition.leader.is_some() && in_sync < partition.min_isr.into());
@@ -98,6 +103,7 @@ impl StatusSources<'_> {
                 .take(LONGEST_LIST)
                 .map(|&id| self.describe_under_replicated(id))
                 .collect(),
+            spare_brokers: spare_brokers.into_iter().collect(),
             moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
             removals: removals(pending, self.progress, self.repair),
             is_provisional: !self.progress.knows_all_gaps(pending),

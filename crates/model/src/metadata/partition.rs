@@ -337,6 +337,22 @@ impl Partition {
         self.replicas.iter().filter(stays).filter(move |it| are_needed && it.state.is_suspect())
     }
 
+    /// Whether it has a leader, but too few replicas in sync, and this broker's is not among them.
+    pub fn waits_for(&self, broker: NodeId) -> bool {
+        let is_there = |replica: &Replica| replica.node == broker;
+        self.leader.is_some()
+            && self.replicas.iter().any(is_there)
+            && !self.in_sync().any(is_there)
+            && count_brokers(self.in_sync()) < self.replication_factor()
+    }
+
+    /// Whether to stop a broker of the ISR now would leave it under min ISR, or with one copy in
+    /// sync, although waiting for its other replicas would not.
+    pub fn needs_whole_isr(&self) -> bool {
+        let in_sync = count_brokers(self.in_sync());
+        in_sync < self.replication_factor() && in_sync <= self.min_isr.max(2).into()
+    }
+
     fn are_enough_after_move<'a>(
         &self,
         staying: impl Iterator<Item = &'a Replica> + Clone,

@@ -39,6 +39,9 @@ pub struct Status {
     /// The partitions most at risk come first. A long list is cut short, but `totals` counts them
     /// all.
     pub under_replicated: Vec<UnderReplicatedPartition>,
+    /// The brokers that no under-replicated partition needs for its writes, or for a second copy.
+    #[serde(default)]
+    pub spare_brokers: Vec<NodeId>,
     /// The moves in progress. A long list is cut short.
     pub moves: Vec<MoveStatus>,
     /// An operator asked for a rebalance, and it has not finished yet.
@@ -288,6 +291,7 @@ hawser_format::schema! {
         58 brokers_without_keys: Vec<NodeId> [since 5, ignorable],
         60 full_controllers: Vec<NodeId> [optional],
         65 troubled_mirrors: Vec<(String, Vec<String>)> [since 5, ignorable],
+        68 spare_brokers: Vec<NodeId> [since 6, ignorable],
         70 removals: Vec<Removal> [optional],
         75 uploads: Vec<(NodeId, UploadLag)> [optional],
     }
