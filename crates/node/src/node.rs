@@ -203,7 +203,8 @@ impl<'a> Node<'a> {
             let routes = guard(listener).only_for_commands(self.boot).around(routes.clone());
             http::take_visits(listener, routes, thread.clone());
         }
-        thread.spawn(http::serve(listener, guard(main).around(routes), main.tls.clone()));
+        let tls = self.listeners.iter().find_map(|it| it.tls.clone());
+        thread.spawn(http::serve(listener, guard(main).around(routes), tls));
     }
 
     fn start_status_collector(&self) -> Result<Arc<StatusCollector>> {

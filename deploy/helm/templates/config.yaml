@@ -9,7 +9,10 @@ data:
     cluster = {{ $.Release.Name | quote }}
     id = {{ $id }}
     roles = ["broker"]
-    disks = ["/data"]
+    {{- if $.Values.racks }}
+    rack = {{ index $.Values.racks $id | toJson }}
+    {{- end }}
+    disks = [{{ range until (int $.Values.storage.disks) }}"/{{ include "hawser.disk" . }}", {{ end }}]
     controllers = [
     {{- range until 3 }}
       "{{ . }}@{{ $.Release.Name }}-{{ . }}.{{ $domain }}:9093",
@@ -25,6 +28,13 @@ data:
     sasl = ["SCRAM-SHA-512"]
     admin_password_file = "/secrets/admin.password"
     node_secret_file = "/secrets/node.secret"
+    {{- if $.Values.tls.everywhere }}
+
+    [tls]
+    certificate = "/tls/tls.crt"
+    key = "/tls/tls.key"
+    peer_ca = "/tls/ca.crt"
+    {{- end }}
     {{- with $.Values.outside }}
     {{- if .host }}
 

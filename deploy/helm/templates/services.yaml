@@ -1,13 +1,17 @@
-# Clients bootstrap from this.
+# Clients bootstrap from this. A node that is catching up is not ready but serves, and all may be so at once.
 apiVersion: v1
 kind: Service
 metadata:
   name: {{ .Release.Name }}
 spec:
+  publishNotReadyAddresses: true
   selector: { app.kubernetes.io/name: hawser, app.kubernetes.io/instance: {{ .Release.Name | quote }} }
   ports:
     - { name: kafka, port: 9092 }
     - { name: http, port: 9094 }
+    {{- if not .Values.tls.everywhere }}
+    - { name: kafka-tls, port: 9096 }
+    {{- end }}
 ---
 # Gives each node its name. None is ready until they have found one another.
 apiVersion: v1
@@ -29,6 +33,7 @@ metadata:
   name: {{ $.Release.Name }}-outside-{{ . }}
 spec:
   type: NodePort
+  publishNotReadyAddresses: true
   selector:
     app.kubernetes.io/name: hawser
     app.kubernetes.io/instance: {{ $.Release.Name | quote }}

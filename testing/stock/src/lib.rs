@@ -228,6 +228,12 @@ pub fn llvm_profdata() -> Result<Option<PathBuf>> {
     debian::is_on_path("micromamba").then(|| conda_program("llvm", "llvm-profdata")).transpose()
 }
 
+/// A folder with `helm`, `kubectl`, `etcd` and Kubernetes' servers. `None` without `micromamba`.
+pub fn kubernetes() -> Result<Option<PathBuf>> {
+    let install = || Ok(conda_program("kubernetes", "kubectl")?.with_file_name(""));
+    debian::is_on_path("micromamba").then(install).transpose()
+}
+
 fn conda_program(name: &str, program: &str) -> Result<PathBuf> {
     let packages = sources(name).join("conda.txt");
     let folder = install_once(name, &[&packages], |folder| {
@@ -246,6 +252,8 @@ pub fn install() -> Result<()> {
     require("openssl", "openssl")?;
     require("promtool", "prometheus")?;
     can_install_minio().then(minio).transpose()?;
+    require("curl", "curl")?;
+    kubernetes()?;
     let parts = [
         java_programs,
         python_path,

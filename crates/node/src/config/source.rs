@@ -76,7 +76,10 @@ impl Source {
     /// Relative paths are taken to start from `folder`.
     pub fn to_config(&self, folder: &Path) -> Result<Config, BadSetting> {
         let mut config = Config::default();
-        for (key, value) in &self.0 {
+        // A rack is often filled in from the machine's zone, and a machine may be in none.
+        let is_given =
+            |(key, value): &(&String, &toml::Value)| *key != "rack" || value.as_str() != Some("");
+        for (key, value) in self.0.iter().filter(is_given) {
             keys::assign(&mut config, key, value)?;
         }
         if let Some((key, example)) = REQUIRED.iter().find(|(key, _)| !self.0.contains_key(*key)) {
