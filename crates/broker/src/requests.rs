@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use hawser_access::{Rights, User};
 use hawser_model::{Map, Nonce, PartitionId};
-use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
+use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions, is_of_share_groups};
 
 use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_config_resources};
 pub use self::prefetching::written_by;
@@ -141,7 +141,8 @@ impl Requests {
         let reviewed =
             self.connections.review(id.connection, cx.view.cluster.access(), Some(&request.body));
         let reviewed = reviewed.filter(|(it, _)| !has_stayed_too_long(cx, it, &request.body));
-        let Some((sender, rights)) = reviewed else {
+        let is_served = !is_of_share_groups(request.header.key) || cx.view.serves_share_groups();
+        let Some((sender, rights)) = reviewed.filter(|_| is_served) else {
             return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));
         };
         match doubts::judge(cx, id, (sender, &rights), &request) {
@@ -307,7 +308,7 @@ fn handle(
         Metadata(it) => metadata.handle(cx, rights, sender, header, it).map(Waiting::Metadata),
         FindCoordinator(it) => find_coordinator::handle(cx, rights, listener, version, it)
             .map(Waiting::FindCoordinator),
-        ApiVersions(_) => respond(api_versions(version)),
+        ApiVersions(_) => respond(api_versions(version, cx.view.serves_share_groups())),
         SaslHandshake(_) => respond(sasl::handshake()),
         SaslAuthenticate(_) => respond(sasl::authenticate()),
         ListOffsets(it) => list_offsets::handle(cx, &rights, version, it).map(Waiting::ListOffsets),
@@ -333,6 +334,14 @@ fn handle(
         DescribeGroups(it) => respond(group_admin::describe(cx, &rights, version, it)),
         ConsumerGroupDescribe(it) => respond(group_admin::describe_consumers(cx, &rights, it)),
         DeleteGroups(it) => group_admin::delete(cx, sender, rights, it).map(Waiting::DeleteGroups),
+
+        ShareGroupHeartbeat(_) | ShareGroupDescribe(_) => respond(Response::HangUp),
+
+        ShareFetch(_)
+        | ShareAcknowledge(_)
+        | DescribeShareGroupOffsets(_)
+        | AlterShareGroupOffsets(_)
+        | DeleteShareGroupOffsets(_) => respond(Response::HangUp),
 
         InitProducerId(it) => transactions::init_producer_id(cx, source, &rights, version, it)
             .map(Waiting::Transaction),

@@ -4,6 +4,7 @@
 use hawser_access::{Operation, Resource, Rights};
 use hawser_model::dynamic::Dynamic;
 use hawser_model::metadata::{self, Cluster, Partition, Topic};
+use hawser_model::share::{self, ShareConfig};
 use hawser_model::{ClusterNow, Instant, LeaderEpoch, NodeId, PartitionId};
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
 
@@ -87,6 +88,18 @@ impl View {
     pub fn follow_configs(&mut self) {
         let settings = &mut self.config.settings;
         *settings = settings.with(&settings.in_file).with(self.cluster.configs().of_cluster());
+    }
+
+    /// Without metadata the level is unknown, and a client would remember for as long as its
+    /// connection lasts that it was told no.
+    pub fn serves_share_groups(&self) -> bool {
+        self.config.settings.share_groups
+            && (self.cluster.feature_level() >= share::SINCE
+                || self.cluster.metadata_log_id().is_none())
+    }
+
+    pub fn share_config(&self, group: &str) -> ShareConfig {
+        self.config.settings.coordinator.share.config(self.cluster.configs().of(Some(group)))
     }
 
     pub fn now(&self) -> Instant {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::dynamic::{Field, HEARTBEAT_INTERVAL, SESSION_TIMEOUT, Values};
+use hawser_model::share::ShareSettings;
 
 const MINUTE: Duration = Duration::from_secs(60);
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -38,6 +39,7 @@ pub struct Settings {
     /// batch only when a coordinator has logged it as unreadable. See
     /// journal/bugs/unreadable-record-stopped-a-coordinator.md.
     pub skipped_batches: Vec<String>,
+    pub share: ShareSettings,
 }
 
 impl Settings {
@@ -78,6 +80,7 @@ impl Default for Settings {
             memory_bytes: 128 << 20,
             tombstone_batch_bytes: 1 << 20,
             skipped_batches: Vec::new(),
+            share: ShareSettings::default(),
         }
     }
 }

@@ -6,6 +6,7 @@
 //! It is stored under Hawser's key and in Kafka's notation, whichever name it was given under.
 
 mod fields;
+pub mod share;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -13,7 +14,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 pub use self::fields::{Dynamic, Field};
-use crate::text::quantity;
+use crate::text::{check_name, quantity};
 use crate::{SettingValue, TOPIC_SETTINGS, TopicSetting, TopicSettings};
 
 /// Stored values, by their keys.
@@ -51,6 +52,11 @@ pub enum Kind {
     Name,
     Milliseconds(RangeInclusive<u64>),
     TopicDefault(&'static TopicSetting),
+    OneOf(&'static [&'static str]),
+    /// A [`share::Reset`].
+    Reset,
+    /// The name of a topic that clients may write to, or nothing.
+    Topic,
 }
 
 const OF_NODES: [(&str, Option<&str>, Kind); 23] = [
@@ -114,7 +120,8 @@ const BROKER_NAMES: [(&str, &str); 19] = [
 pub static OF_CLUSTER: LazyLock<Vec<DynamicSetting>> = LazyLock::new(|| {
     let honoured = |it: &&TopicSetting| matches!(it.value, SettingValue::Honoured { .. });
     // As in Kafka, each topic is made tiered by itself. The internal ones never can be.
-    let settings = TOPIC_SETTINGS.iter().filter(|it| it.name != "remote.storage.enable");
+    let only_by_topic = ["remote.storage.enable", crate::topic_settings::DEAD_LETTERS];
+    let settings = TOPIC_SETTINGS.iter().filter(|it| !only_by_topic.contains(&it.name));
     let defaults = settings.filter(honoured).map(|it| {
         let name = BROKER_NAMES.iter().find(|(topic, _)| *topic == it.name).map(|it| it.1);
         DynamicSetting::new((&format!("{TOPIC_PREFIX}{}", it.name), name, Kind::TopicDefault(it)))
@@ -122,10 +129,25 @@ pub static OF_CLUSTER: LazyLock<Vec<DynamicSetting>> = LazyLock::new(|| {
     OF_NODES.into_iter().map(DynamicSetting::new).chain(defaults).collect()
 });
 
-/// What can be set for one group.
-pub static OF_GROUP: LazyLock<[DynamicSetting; 2]> = LazyLock::new(|| {
-    [(HEARTBEAT_INTERVAL, 100..=600_000), (SESSION_TIMEOUT, 1000..=1_800_000)]
-        .map(|(key, range)| DynamicSetting::new((key, None, Kind::Milliseconds(range))))
+/// What can be set for one group. Brokers set narrower bounds on those of a share group.
+pub static OF_GROUP: LazyLock<[DynamicSetting; 13]> = LazyLock::new(|| {
+    const TIME: Kind = Kind::Milliseconds(1..=UNLIMITED);
+    [
+        (HEARTBEAT_INTERVAL, Kind::Milliseconds(100..=600_000)),
+        (SESSION_TIMEOUT, Kind::Milliseconds(1000..=1_800_000)),
+        (share::ASSIGNMENT_INTERVAL, Kind::Milliseconds(0..=15_000)),
+        (share::COPY_DEAD_LETTERS, Kind::Switch),
+        (share::DEAD_LETTER_TOPIC, Kind::Topic),
+        (share::DELIVERY_LIMIT, Kind::Number(1..=i16::MAX as u64)),
+        (share::HEARTBEAT_INTERVAL, TIME),
+        (share::ISOLATION_LEVEL, Kind::OneOf(&share::ISOLATION_LEVELS)),
+        (share::LOCK_DURATION, TIME),
+        (share::RECORD_LOCKS, COUNT),
+        (share::RENEW, Kind::Switch),
+        (share::RESET, Kind::Reset),
+        (share::SESSION_TIMEOUT, TIME),
+    ]
+    .map(|(key, kind)| DynamicSetting::new((key, None, kind)))
 });
 
 impl DynamicSetting {
@@ -137,7 +159,10 @@ impl DynamicSetting {
     pub fn named(is_of_group: bool, name: &str) -> Result<&'static Self, String> {
         let all = if is_of_group { &OF_GROUP[..] } else { &OF_CLUSTER[..] };
         all.iter().find(|it| it.key == name || it.name == name).ok_or_else(|| match is_of_group {
-            true => format!("a group has {SESSION_TIMEOUT} and {HEARTBEAT_INTERVAL}, not {name}"),
+            true => {
+                let known = Vec::from_iter(all.iter().map(|it| it.key.as_str())).join(", ");
+                format!("a group has no config {name}, only {known}")
+            }
             false if TopicSetting::named(name).is_some() => {
                 format!("{name} is a topic's config; `hawser config list` shows their defaults")
             }
@@ -151,7 +176,7 @@ impl DynamicSetting {
     /// has one.
     pub fn parse(&self, name: &str, given: &str) -> Result<String, String> {
         let given = given.trim();
-        if given.len() > LONGEST_VALUE_BYTES {
+        if given.len() > LONGEST_VALUE_BYTES && !matches!(self.kind, Kind::Topic) {
             return Err(format!("the value of {name} may have {LONGEST_VALUE_BYTES} bytes"));
         }
         let within = |range: &RangeInclusive<u64>, number: Option<u64>, what: &str, unit: &str| {
@@ -179,6 +204,15 @@ impl DynamicSetting {
                 let time = humantime::parse_duration(given).ok();
                 let ms = time.and_then(|it| it.as_millis().try_into().ok());
                 within(range, ms, "a time with its unit, such as 30s,", " ms")
+            }
+            Kind::OneOf(words) => one_of(words),
+            Kind::Reset => given.parse::<share::Reset>().map(|_| given.into()).map_err(Into::into),
+            Kind::Topic if given.starts_with("__") => Err("no internal topic".to_owned()),
+            Kind::Topic if given.is_empty() => Ok(String::new()),
+            Kind::Topic => {
+                return check_name(given)
+                    .map(|()| given.into())
+                    .map_err(|why| format!("{name} must name a topic: {why}"));
             }
             Kind::TopicDefault(config) => {
                 let configs = [(config.name.to_owned(), given.to_owned())];

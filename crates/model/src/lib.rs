@@ -19,6 +19,7 @@ mod topic_settings;
 
 pub use cluster_time::{AgeAdjustments, ClusterNow, Interruption, MOST_STAMP_LEAD};
 pub use compaction::CompactionMarks;
+pub use dynamic::share;
 pub use epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
 pub use hawser_format::{FeatureLevel, FeatureLevels};
 pub use id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, TopicId};

@@ -56,6 +56,16 @@ fn escape(text: &str, must_escape: impl Fn(char) -> bool) -> String {
     escaped
 }
 
+pub(crate) const LONGEST_NAME: usize = 249;
+
+pub(crate) fn check_name(name: &str) -> Result<(), String> {
+    let is_legal = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+    if matches!(name, "" | "." | "..") || name.len() > LONGEST_NAME || !name.chars().all(is_legal) {
+        return Err(format!("a name is 1 to {LONGEST_NAME} letters, digits, '.', '_' or '-'"));
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use intake::{Codec, Intake};
+pub(crate) use names::DEAD_LETTERS;
 pub use names::{SettingValue, TOPIC_SETTINGS, TopicSetting};
 pub use tiering::{CopyLag, Tiering};
 

@@ -59,6 +59,8 @@ pub struct Authenticator {
     is_open: watch::Sender<Option<bool>>,
     /// Whether a broker without logins has yet to open the disks that would tell.
     pub awaits_disks: AtomicBool,
+    /// For the ApiVersions requests that are answered before a login.
+    pub serves_share_groups: AtomicBool,
     /// It takes the place of the lease on a node without a broker.
     barrier: Option<Barrier>,
     throttle: LoginThrottle,
@@ -126,7 +128,9 @@ impl Authenticator {
         let issuer = jwks.transpose()?.map(|jwks| (Arc::new(config.oauth.clone()), jwks));
         let new = Self::new(accounts, issuer, peers.map(Barrier::new), hashers, metrics);
         let operators_proof = OperatorsProof::of(config)?;
-        Ok(Arc::new(Self { has_logins: config.authenticates_clients(), operators_proof, ..new }))
+        let has_logins = config.authenticates_clients();
+        let serves_share_groups = config.broker.share_groups.into();
+        Ok(Arc::new(Self { has_logins, operators_proof, serves_share_groups, ..new }))
     }
 
     fn new(
@@ -149,6 +153,7 @@ impl Authenticator {
             operators_proof: None,
             is_open: watch::Sender::new(None),
             awaits_disks: AtomicBool::new(false),
+            serves_share_groups: AtomicBool::new(false),
             barrier,
             throttle: LoginThrottle::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),

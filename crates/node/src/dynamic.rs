@@ -50,7 +50,7 @@ mod tests {
                 Kind::Switch => "false".to_owned(),
                 Kind::LogLevel => "TRACE".to_owned(),
                 Kind::Limit | Kind::Name => "7".to_owned(),
-                Kind::TopicDefault(_) => return None,
+                Kind::TopicDefault(_) | Kind::OneOf(_) | Kind::Reset | Kind::Topic => return None,
             };
             assert_eq!(it.parse(&it.key, &it.show(&it.key, &value)).as_ref(), Ok(&value));
             Some((it.key.clone(), value))

@@ -48,6 +48,8 @@ pub fn is_listing(key: ApiKey) -> bool {
             | ListGroups
             | DescribeGroups
             | ConsumerGroupDescribe
+            | ShareGroupDescribe
+            | DescribeShareGroupOffsets
             | ListTransactions
             | DescribeTransactions
             | DescribeProducers

@@ -20,7 +20,7 @@ mod rows;
 mod versions;
 pub mod wire;
 
-pub use api::{RequestBody, Response, SERVED, must_await};
+pub use api::{RequestBody, Response, SERVED, is_of_share_groups, must_await};
 pub use codec::{Header, MAX_ITEMS, MAX_STRING_BYTES, Malformed, Unencodable};
 pub use config_rows::ConfigRows;
 pub use frame::{

@@ -24,6 +24,10 @@ impl Broker {
         !self.lease.is_in_doubt() && self.shared.view.registered().is_some()
     }
 
+    pub fn serves_share_groups(&self) -> bool {
+        self.shared.view.serves_share_groups()
+    }
+
     /// Whether the broker has its lease and a working disk, and is not fenced as far as it knows.
     pub fn can_serve(&self) -> bool {
         self.has_lease()

@@ -429,7 +429,6 @@ impl Topic {
     pub const GROUPS: &str = "__consumer_offsets";
     /// Holds the state of transactions.
     pub const TRANSACTIONS: &str = "__transaction_state";
-    const LONGEST_NAME: usize = 249;
 
     /// Whether this is an internal topic, to which only coordinators may write. Such a topic is
     /// always compacted, never gains partitions and is never deleted.
@@ -439,12 +438,7 @@ impl Topic {
 
     /// Says what is wrong with a name for a topic, or for a mirror.
     pub fn check_name(name: &str) -> Result<(), String> {
-        const LONGEST: usize = Topic::LONGEST_NAME;
-        let is_legal = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
-        if matches!(name, "" | "." | "..") || name.len() > LONGEST || !name.chars().all(is_legal) {
-            return Err(format!("a name is 1 to {LONGEST} letters, digits, '.', '_' or '-'"));
-        }
-        Ok(())
+        crate::text::check_name(name)
     }
 
     /// The topic's origin, unless clients may write to it.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use super::{Cleanup, Codec, TimestampKind, TopicSettings};
 
+pub(crate) const DEAD_LETTERS: &str = "errors.deadletterqueue.group.enable";
 const NEVER_MS: &str = "9223372036854775807";
 const ALWAYS_SYNCED: &str = "every write is fsynced before it is acknowledged";
 const OWN_LAYOUT: &str = "Hawser manages its segment files and their indexes itself";
@@ -68,7 +69,7 @@ pub const TOPIC_SETTINGS: &[TopicSetting] = &[
         |s| s.compaction.tombstone_age.as_millis().to_string(),
         |s, v| put(&mut s.compaction.tombstone_age, millis(v)),
     ),
-    needless("errors.deadletterqueue.group.enable", "false", "there are no share groups"),
+    honoured(DEAD_LETTERS, |s| s.takes_dead_letters().to_string(), |_, v| boolean(v).map(drop)),
     needless("file.delete.delay.ms", "60000", OWN_LAYOUT),
     needless("flush.messages", "1", ALWAYS_SYNCED),
     needless("flush.ms", "0", ALWAYS_SYNCED),
@@ -215,6 +216,12 @@ impl TopicSetting {
 }
 
 impl TopicSettings {
+    /// Whether share groups may write their dead letters here. It is no field, because earlier
+    /// releases have stored this config among the overrides alone.
+    pub fn takes_dead_letters(&self) -> bool {
+        self.overrides.get(DEAD_LETTERS).is_some_and(|it| boolean(it.trim()) == Ok(true))
+    }
+
     /// These settings as defaults, with `overrides` on top. The error says what to correct.
     pub fn overridden(&self, overrides: BTreeMap<String, String>) -> Result<Self, String> {
         let mut settings = self.clone();

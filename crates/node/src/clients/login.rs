@@ -9,6 +9,7 @@ use std::fmt::Display;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -162,7 +163,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
                     *self.software = Some(Greeting::new(&asked, header.version));
                     api_versions_left =
                         api_versions_left.checked_sub(1).ok_or(Failure::OutOfTurn)?;
-                    self.respond(&header, api_versions(header.version)).await?;
+                    let has_share_groups = self.authenticator.serves_share_groups.load(Relaxed);
+                    self.respond(&header, api_versions(header.version, has_share_groups)).await?;
                     continue;
                 }
                 _ => return Err(Failure::OutOfTurn),

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_model::metadata::Address;
+use hawser_model::share::Bounded;
 
 use super::{
     BadSetting, Checked, Config, ListenerSettings, Role, TlsFiles, listeners, oauth, require,
@@ -162,5 +163,19 @@ fn coordinator(config: &Config) -> Checked {
     let fits = settings.min_session_timeout <= settings.max_session_timeout;
     require(fits, "max_session_timeout", "give at least min_session_timeout")?;
     let fits = settings.consumer_heartbeat_interval < settings.consumer_session_timeout;
-    require(fits, "consumer_session_timeout", "give more than consumer_heartbeat_interval")
+    require(fits, "consumer_session_timeout", "give more than consumer_heartbeat_interval")?;
+    let share = &settings.share;
+    let some_time = |it: &Bounded<Duration>| it.is_ordered() && it.min >= Duration::from_millis(1);
+    let bounds = [
+        ("share.delivery_limit", share.delivery_limit.is_ordered() && share.delivery_limit.min > 0),
+        ("share.heartbeat_interval", some_time(&share.heartbeat_interval)),
+        ("share.lock_duration", some_time(&share.lock_duration)),
+        ("share.record_locks", share.record_locks.is_ordered() && share.record_locks.min > 0),
+        ("share.session_timeout", some_time(&share.session_timeout)),
+    ];
+    for (key, fits) in bounds {
+        require(fits, key, "give a min above 0, and a default from the min to the max")?;
+    }
+    let fits = share.heartbeat_interval.default < share.session_timeout.default;
+    require(fits, "share.session_timeout.default", "give more than the heartbeat interval")
 }

@@ -136,6 +136,31 @@ served! {
     ListConfigResources 0..=1, m::ListConfigResourcesRequest => m::ListConfigResourcesResponse;
     DescribeTopicPartitions 0..=0,
         m::DescribeTopicPartitionsRequest => m::DescribeTopicPartitionsResponse;
+    ShareGroupHeartbeat 1..=1, m::ShareGroupHeartbeatRequest => m::ShareGroupHeartbeatResponse;
+    ShareGroupDescribe 1..=1, m::ShareGroupDescribeRequest => m::ShareGroupDescribeResponse;
+    ShareFetch 1..=2, m::ShareFetchRequest => m::ShareFetchResponse;
+    ShareAcknowledge 1..=2, m::ShareAcknowledgeRequest => m::ShareAcknowledgeResponse;
+    DescribeShareGroupOffsets 0..=1,
+        m::DescribeShareGroupOffsetsRequest => m::DescribeShareGroupOffsetsResponse;
+    AlterShareGroupOffsets 0..=0,
+        m::AlterShareGroupOffsetsRequest => m::AlterShareGroupOffsetsResponse;
+    DeleteShareGroupOffsets 0..=0,
+        m::DeleteShareGroupOffsetsRequest => m::DeleteShareGroupOffsetsResponse;
+}
+
+/// A broker that does not serve share groups neither advertises nor answers these.
+pub fn is_of_share_groups(key: ApiKey) -> bool {
+    use ApiKey::*;
+    matches!(
+        key,
+        ShareGroupHeartbeat
+            | ShareGroupDescribe
+            | ShareFetch
+            | ShareAcknowledge
+            | DescribeShareGroupOffsets
+            | AlterShareGroupOffsets
+            | DeleteShareGroupOffsets
+    )
 }
 
 pub fn is_served(key: ApiKey, version: i16) -> bool {

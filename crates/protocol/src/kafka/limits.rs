@@ -89,6 +89,22 @@ pub(super) fn check(request: &RequestBody) -> Result<(), Malformed> {
         ListPartitionReassignments(it) => {
             partitions!(it.topics.iter().flatten(), name, partition_indexes)
         }
+        ShareFetch(it) => {
+            let forgotten = it.forgotten_topics_data.iter().map(|it| (0, it.partitions.len()));
+            check_partitions(it.topics.iter().map(|it| (0, it.partitions.len())).chain(forgotten))
+        }
+        ShareAcknowledge(it) => {
+            check_partitions(it.topics.iter().map(|it| (0, it.partitions.len())))
+        }
+        AlterShareGroupOffsets(it) => check_partitions(
+            it.topics
+                .iter()
+                .map(|to| (it.group_id.len() + to.topic_name.len(), to.partitions.len())),
+        ),
+        DescribeShareGroupOffsets(it) => check_partitions(it.groups.iter().flat_map(|group| {
+            let topics = group.topics.iter().flatten();
+            topics.map(|it| (group.group_id.len() + it.topic_name.len(), it.partitions.len()))
+        })),
         // These may name their topics by id, which is not a string.
         Metadata(it) => at_most(it.topics.as_ref().map_or(0, Vec::len), MAX_ITEMS, "topics"),
         DeleteTopics(it) => at_most(it.topics.len(), MAX_ITEMS, "topics"),

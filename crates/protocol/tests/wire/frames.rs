@@ -215,7 +215,7 @@ fn a_client_from_the_future_learns_how_to_ask_again_in_the_oldest_format() {
     let frame = Bytes::from_static(b"\0\x12\0\x63\0\0\0\x2a and a header that we cannot know");
     let Request { header, .. } = Request::decode(frame).unwrap();
     let mut out = BytesMut::new();
-    Response::from(kafka::api_versions(header.version)).encode(&header, &mut out).unwrap();
+    Response::from(kafka::api_versions(header.version, true)).encode(&header, &mut out).unwrap();
 
     let frame = client::split_response(&mut out).unwrap();
     let (_, seen) = client::decode_response::<ApiVersionsRequest>(frame, 0).unwrap();

@@ -8,7 +8,7 @@ use hawser_access::Operation::DescribeConfigs;
 use hawser_access::{Resource, Rights};
 use hawser_mirror::topics::origin_config;
 use hawser_mirror::torn;
-use hawser_model::dynamic::{self, DynamicSetting, Field, Kind, LOG_LEVEL, Values};
+use hawser_model::dynamic::{self, DynamicSetting, Kind, LOG_LEVEL, Values};
 use hawser_model::metadata::{Origin, Topic};
 use hawser_model::{NodeId, SettingValue, TOPIC_SETTINGS, TopicSettings};
 use hawser_protocol::kafka::messages::DescribeConfigsRequest;
@@ -191,8 +191,8 @@ fn settings_of(
             let own = admin.view.cluster.configs().of(Some(&resource.resource_name));
             let source =
                 |name| if own.contains_key(name) { Source::Group } else { Source::Default };
-            let times = group_settings::in_force(admin.view, own);
-            Ok(times.map(|(name, time)| setting(name, time.get(), source(name))).into())
+            let values = group_settings::in_force(admin.view, &resource.resource_name).into_iter();
+            Ok(values.map(|(name, value)| setting(name, value, source(name))).collect())
         }
         _ => Err(unknown_resource()),
     }

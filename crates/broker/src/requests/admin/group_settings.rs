@@ -1,26 +1,39 @@
 //! A group's configs, which stand in for the coordinator's settings.
 
-use std::time::Duration;
-
-use hawser_model::dynamic::{HEARTBEAT_INTERVAL, SESSION_TIMEOUT, Values};
+use hawser_model::dynamic::{Field, HEARTBEAT_INTERVAL, SESSION_TIMEOUT, Values};
+use hawser_model::share;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::admin::{Rejection, SettingsChange};
+use hawser_protocol::peer::admin::{Edit, Rejection, SettingsChange};
 
 use crate::view::View;
 
-/// Each config's value in a group that has set these.
-pub fn in_force(view: &View, configs: &Values) -> [(&'static str, Duration); 2] {
+/// Each config's value in a group.
+pub fn in_force(view: &View, group: &str) -> Vec<(&'static str, String)> {
+    let configs = view.cluster.configs().of(Some(group));
     let settings = &view.config.settings.coordinator;
-    [
-        (HEARTBEAT_INTERVAL, settings.heartbeat_interval(configs)),
-        (SESSION_TIMEOUT, settings.session_timeout(configs)),
-    ]
+    let mut all = vec![
+        (HEARTBEAT_INTERVAL, settings.heartbeat_interval(configs).get()),
+        (SESSION_TIMEOUT, settings.session_timeout(configs).get()),
+    ];
+    if view.serves_share_groups() {
+        all.extend(view.share_config(group).values());
+    }
+    // A tool that compares it with what it has set must find the same notation.
+    for (_, value) in all.iter_mut().filter(|(name, _)| *name == share::RESET) {
+        configs.get(share::RESET).inspect(|it| value.clone_from(it));
+    }
+    all
 }
 
-/// Refuses a change after which a group's members would expire between their heartbeats.
+/// Refuses a value that is out of this broker's bounds, and a change after which a group's members
+/// would expire between their heartbeats.
 pub fn check_group_change(view: &View, change: &SettingsChange) -> Result<(), Rejection> {
     let Some(group) = &change.group else { return Ok(()) };
     let configs = change.applied_to(view.cluster.configs().of(Some(group)))?;
+    for (name, edit) in &change.edits {
+        check_share_config(view, name, edit, &configs)
+            .map_err(|why| Rejection::new(ErrorCode::InvalidConfig, why))?;
+    }
     let settings = &view.config.settings.coordinator;
     let (interval, timeout) =
         (settings.asked_heartbeat_interval(&configs), settings.session_timeout(&configs));
@@ -33,4 +46,13 @@ pub fn check_group_change(view: &View, change: &SettingsChange) -> Result<(), Re
         interval.as_millis()
     );
     Err(Rejection::new(ErrorCode::InvalidConfig, why))
+}
+
+fn check_share_config(view: &View, name: &str, edit: &Edit, all: &Values) -> Result<(), String> {
+    let is_of_consumers = matches!(name, HEARTBEAT_INTERVAL | SESSION_TIMEOUT);
+    if !is_of_consumers && !matches!(edit, Edit::Delete) && !view.serves_share_groups() {
+        let level = share::SINCE.get();
+        return Err(format!("{name} needs broker.share_groups, and feature level {level}"));
+    }
+    view.config.settings.coordinator.share.check(name, all)
 }

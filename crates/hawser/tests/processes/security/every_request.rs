@@ -8,8 +8,8 @@ use std::io::{Read, Write};
 use anyhow::Result;
 use hawser_model::metadata::Operation::*;
 use hawser_model::metadata::Permission;
-use hawser_protocol::kafka::SERVED;
 use hawser_protocol::kafka::messages::*;
+use hawser_protocol::kafka::{SERVED, is_of_share_groups};
 
 use super::walk::Walk;
 use super::{
@@ -41,6 +41,8 @@ fn every_request_takes_just_the_rights_that_are_named_here() -> Result<()> {
     transactions(&mut walk)?;
     operations(&mut walk)?;
     users(&mut walk)?;
+    // These are not advertised here.
+    walk.walked.extend(SERVED.iter().filter(|it| is_of_share_groups(it.0)).map(|it| it.0 as i16));
     let forgotten: Vec<_> =
         SERVED.iter().filter(|it| !walk.walked.contains(&(it.0 as i16))).collect();
     assert!(forgotten.is_empty(), "say here which rights these need: {forgotten:?}");

@@ -14,7 +14,11 @@ pub enum Type {
 
 /// Kafka's names mostly end with what says their type.
 pub fn of_name(name: &str) -> Type {
-    const INTS: [&str; 13] = [
+    const INTS: [&str; 17] = [
+        ".count.limit",
+        ".record.locks",
+        "assignment.interval.ms",
+        "lock.duration.ms",
         ".minutes",
         ".partitions",
         ".timeout.ms",
@@ -50,7 +54,7 @@ pub fn of_dynamic(setting: &DynamicSetting) -> Type {
         Kind::Switch => Type::Boolean,
         Kind::Number(range) if *range.end() > i32::MAX as u64 => Type::Long,
         Kind::Number(_) | Kind::Limit => Type::Int,
-        Kind::Name => Type::Text,
+        Kind::Name | Kind::OneOf(_) | Kind::Reset | Kind::Topic => Type::Text,
         Kind::LogLevel | Kind::Milliseconds(_) => of_name(&setting.name),
         Kind::TopicDefault(config) => of_name(config.name),
     }
