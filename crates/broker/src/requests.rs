@@ -26,6 +26,7 @@ mod produce;
 mod profile;
 mod purgatory;
 mod sasl;
+mod share_membership;
 mod transaction_admin;
 mod transactions;
 mod wire;
@@ -335,7 +336,10 @@ fn handle(
         ConsumerGroupDescribe(it) => respond(group_admin::describe_consumers(cx, &rights, it)),
         DeleteGroups(it) => group_admin::delete(cx, sender, rights, it).map(Waiting::DeleteGroups),
 
-        ShareGroupHeartbeat(_) | ShareGroupDescribe(_) => respond(Response::HangUp),
+        ShareGroupHeartbeat(it) => {
+            respond(share_membership::heartbeat(cx, &rights, sender, header, it))
+        }
+        ShareGroupDescribe(it) => respond(share_membership::describe(cx, &rights, it)),
 
         ShareFetch(_)
         | ShareAcknowledge(_)

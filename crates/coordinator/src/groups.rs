@@ -22,6 +22,7 @@ mod memory_size;
 mod offsets;
 mod owner;
 mod scope;
+mod share;
 mod silence;
 mod unsubscribed;
 
@@ -38,7 +39,7 @@ use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{
     ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest,
-    JoinGroupRequest, SyncGroupRequest,
+    JoinGroupRequest, ShareGroupHeartbeatRequest, ShareGroupHeartbeatResponse, SyncGroupRequest,
 };
 
 use self::group::Group;
@@ -117,6 +118,18 @@ impl Groups {
         let heartbeat = consumer::Heartbeat::new(client, version, request, context.cluster)?;
         self.with_group(context, &request.group_id, |it, scope| {
             it.consumer_heartbeat(scope, heartbeat)
+        })
+    }
+
+    pub fn share_heartbeat(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        request: &ShareGroupHeartbeatRequest,
+    ) -> Result<ShareGroupHeartbeatResponse, Rejection> {
+        let heartbeat = share::Heartbeat::new(client, request)?;
+        self.with_group(context, &request.group_id, |it, scope| {
+            it.share_heartbeat(scope, heartbeat)
         })
     }
 

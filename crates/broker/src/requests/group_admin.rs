@@ -105,7 +105,7 @@ pub fn withdraw_consumers(row: &mut consumer::DescribedGroup, code: ErrorCode) {
     row.error_code = code.code();
 }
 
-fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
+pub fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
     (code == ErrorCode::GroupIdNotFound).then(|| message(format!("Group {group} not found.")))
 }
 
@@ -181,7 +181,7 @@ impl Deletion {
 }
 
 /// Lets `act` read from each group's coordinator, if the client may describe the group.
-fn for_each_group<T>(
+pub fn for_each_group<T>(
     cx: &mut Context,
     rights: &Rights,
     groups: Vec<GroupId>,

@@ -6,13 +6,13 @@ use std::time::Duration;
 use hawser_access::Operation::{Describe, Read};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::groups::{Client, Rejection};
-use hawser_coordinator::{Groups, Reply};
+use hawser_coordinator::{Context as ShardContext, Groups, Reply};
 use hawser_model::Instant;
 use hawser_protocol::kafka::messages::leave_group_response::MemberResponse;
 use hawser_protocol::kafka::messages::{
     ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest,
     HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
-    SyncGroupRequest, SyncGroupResponse,
+    SyncGroupRequest, SyncGroupResponse, TopicName,
 };
 use hawser_protocol::kafka::{ErrorCode, Header, StrBytes};
 use hawser_protocol::peer::transaction::Hint;
@@ -185,32 +185,46 @@ pub fn consumer_heartbeat(
     header: &Header,
     request: ConsumerGroupHeartbeatRequest,
 ) -> ConsumerGroupHeartbeatResponse {
-    let mut topics = request.subscribed_topic_names.iter().flatten();
-    let permitted = (rights.demand(Read, Resource::Group(&request.group_id)))
-        .and_then(|()| topics.try_for_each(|name| rights.demand(Describe, Resource::Topic(name))));
-    if let Err(why) = permitted {
-        return refuse_heartbeat(why.code, Some(text(why.message)));
-    }
-    let joins_or_leaves = request.member_epoch <= 0;
-    let intent = if joins_or_leaves { Intent::Write } else { Intent::Read };
-    let result =
-        cx.call_coordinator(0, &request.group_id, intent, |groups: &mut Groups, context| {
-            Ok(groups.consumer_heartbeat(
-                context,
-                client(rights, host, header),
-                header.version,
-                &request,
-            ))
-        });
-    if request.member_epoch == LEAVE_EPOCH {
-        pass_on_leave(cx, &request.group_id, &request.member_id, result.is_ok());
-    }
-    match result {
-        Ok(Ok(response)) => response,
-        Ok(Err(Rejection { code, message })) => {
-            refuse_heartbeat(code.code(), Some(wire::message(message)))
+    let beat = Beat {
+        group: &request.group_id,
+        member: &request.member_id,
+        epoch: request.member_epoch,
+        topics: &request.subscribed_topic_names,
+    };
+    let result = beat.pass_on(cx, rights, |groups, context| {
+        groups.consumer_heartbeat(context, client(rights, host, header), header.version, &request)
+    });
+    result.unwrap_or_else(|(code, message)| refuse_heartbeat(code, message))
+}
+
+/// What a ConsumerGroupHeartbeat and a ShareGroupHeartbeat have in common.
+pub struct Beat<'a> {
+    pub group: &'a str,
+    pub member: &'a str,
+    pub epoch: i32,
+    pub topics: &'a Option<Vec<TopicName>>,
+}
+
+impl Beat<'_> {
+    /// Lets the coordinator `act`, if the client may. Fails with an error code and its message.
+    pub fn pass_on<T>(
+        self,
+        cx: &mut Context,
+        rights: &Rights,
+        act: impl FnOnce(&mut Groups, &mut ShardContext) -> Result<T, Rejection>,
+    ) -> Result<T, (i16, Option<StrBytes>)> {
+        let mut topics = self.topics.iter().flatten();
+        (rights.demand(Read, Resource::Group(self.group)))
+            .and_then(|()| topics.try_for_each(|it| rights.demand(Describe, Resource::Topic(it))))
+            .map_err(|why| (why.code, Some(text(why.message))))?;
+        let joins_or_leaves = self.epoch <= 0;
+        let intent = if joins_or_leaves { Intent::Write } else { Intent::Read };
+        let result = cx.call_coordinator(0, self.group, intent, |it, context| Ok(act(it, context)));
+        if self.epoch == LEAVE_EPOCH {
+            pass_on_leave(cx, self.group, self.member, result.is_ok());
         }
-        Err(code) => refuse_heartbeat(code.code(), None),
+        (result.map_err(|code| (code.code(), None))?)
+            .map_err(|Rejection { code, message }| (code.code(), Some(wire::message(message))))
     }
 }
 
@@ -218,7 +232,7 @@ pub fn refuse_heartbeat(code: i16, message: Option<StrBytes>) -> ConsumerGroupHe
     ConsumerGroupHeartbeatResponse::default().with_error_code(code).with_error_message(message)
 }
 
-fn client(rights: &Rights, host: IpAddr, header: &Header) -> Client {
+pub fn client(rights: &Rights, host: IpAddr, header: &Header) -> Client {
     let user = user_of(rights);
     Client { id: header.client_id.as_deref().unwrap_or_default().into(), host, user }
 }

@@ -14,7 +14,7 @@ use super::context::{Context, Progress};
 use super::{
     admin, describe_producers, fetch, find_coordinator, group_admin, list_offsets, listing,
     membership, metadata, offset_commit, offset_fetch, offset_for_leader_epoch, produce,
-    transaction_admin, transactions, write_txn_markers,
+    share_membership, transaction_admin, transactions, write_txn_markers,
 };
 use crate::event::{Effect, RequestId};
 use crate::metrics::WaitingRequests;
@@ -137,6 +137,10 @@ pub fn withdraw_if_unsafe(response: &mut Response, place: usize, outcome: Outcom
         Response::ConsumerGroupDescribe(it) => {
             group_admin::withdraw_consumers(&mut it.groups[place], code)
         }
+        Response::ShareGroupHeartbeat(it) => {
+            *it = share_membership::refuse_heartbeat(code.code(), None)
+        }
+        Response::ShareGroupDescribe(it) => share_membership::withdraw(&mut it.groups[place], code),
         Response::OffsetDelete(it) => *it = group_admin::refuse_offset_delete(code),
         Response::DescribeTransactions(it) => {
             transaction_admin::withdraw(&mut it.transaction_states[place], code)

@@ -1,21 +1,23 @@
 //! Listing, describing and deleting groups.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use hawser_model::PartitionId;
 use hawser_model::metadata::Cluster;
+use hawser_model::{PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::consumer::{Assignment, decode};
 use hawser_protocol::kafka::messages::list_groups_response::ListedGroup;
 use hawser_protocol::kafka::messages::{
     consumer_group_describe_response as consumer, describe_groups_response as classic,
+    share_group_describe_response as share,
 };
 
-use super::Groups;
 use super::group::Group;
 use super::membership::Membership;
 use super::offsets::Offsets;
+use super::share::Share;
+use super::{Groups, check_group_id};
 use crate::wire::text;
 use crate::{Context, Cursor, Name, Workload};
 
@@ -61,13 +63,9 @@ impl Groups {
     ) -> impl Iterator<Item = ListedGroup> + use<'_> {
         cursor.advance(&self.groups, workload).into_iter().filter(|(_, group)| group.exists()).map(
             |(id, group)| {
-                let kind = match group.membership() {
-                    Membership::Classic(_) => "classic",
-                    Membership::Consumer(_) => "consumer",
-                };
                 ListedGroup::default()
                     .with_group_id(text(id).into())
-                    .with_group_type(kind.into())
+                    .with_group_type(group.membership().kind().into())
                     .with_protocol_type(text(group.membership().protocol_type()))
                     .with_group_state(group.membership().state().into())
             },
@@ -82,6 +80,7 @@ impl Groups {
             let assigned = match group.membership() {
                 Membership::Classic(it) => Assigned::Encoded(it.assignments()),
                 Membership::Consumer(it) => Assigned::Partitions(it.assigned()),
+                Membership::Share(it) => Assigned::Partitions(it.assigned()),
             };
             Progress { group: id.clone(), state, members, offsets, assigned }
         })
@@ -106,6 +105,32 @@ impl Groups {
     ) -> Option<consumer::DescribedGroup> {
         let Membership::Consumer(group) = self.existing(id)? else { return None };
         Some(group.describe(cluster))
+    }
+
+    /// `None` unless it is a share group.
+    pub fn describe_share(&self, id: &str, cluster: &Cluster) -> Option<share::DescribedGroup> {
+        Some(self.existing(id)?.share()?.describe(cluster))
+    }
+
+    /// Each topic that a share group has subscribed to, with the number of partitions that it had
+    /// then. `None` unless it is a share group.
+    pub fn share_topics(&self, id: &str) -> Option<&BTreeMap<TopicId, u32>> {
+        self.existing(id)?.share().map(Share::subscribed)
+    }
+
+    /// Counts these topics among a share group's, or no longer. The group must have no members, and
+    /// is created if it does not exist.
+    pub fn change_share_topics(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        added: &[TopicId],
+        removed: &[TopicId],
+    ) -> Result<(), ErrorCode> {
+        check_group_id(id)?;
+        self.with_group(context, id, |group, scope| {
+            group.make_share(scope)?.change_topics(scope, added, removed)
+        })
     }
 
     pub fn delete(&mut self, context: &mut Context, id: &str) -> Result<(), ErrorCode> {

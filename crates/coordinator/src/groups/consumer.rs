@@ -9,13 +9,13 @@
 //! No partition is held by two members. One is reassigned only after its owner has confirmed that
 //! it revoked it, or has been removed from the group.
 
-mod assignor;
+pub(super) mod assignor;
 mod classic_members;
 mod heartbeat;
 mod member;
 mod migration;
 mod record;
-mod subscription;
+pub(super) mod subscription;
 
 pub use heartbeat::{Heartbeat, Rejection};
 

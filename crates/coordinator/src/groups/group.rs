@@ -136,6 +136,9 @@ impl Group {
         // A producer from before KIP-447 cannot say which member it works for.
         let unchecked = commit.is_transactional() && commit.is_anonymous() || commit.is_by_mirror();
         match self.is_blank() {
+            _ if self.membership.share().is_some() => {
+                self.membership.admit_commit(scope, commit)?
+            }
             _ if unchecked || commit.generation < 0 && self.membership.count() == 0 => {}
             true if commit.knows_member_epochs() => return Err(ErrorCode::GroupIdNotFound),
             true => return Err(ErrorCode::IllegalGeneration),
@@ -167,6 +170,7 @@ impl Group {
         self.membership.topics_read(scope).ok_or(match self.membership {
             Membership::Classic(_) => ErrorCode::NonEmptyGroup,
             Membership::Consumer(_) => BUSY,
+            Membership::Share(_) => ErrorCode::GroupIdNotFound,
         })
     }
 

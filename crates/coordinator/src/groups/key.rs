@@ -1,6 +1,6 @@
 //! The keys of the records in `__consumer_offsets`.
 //!
-//! The last four types are Hawser's own. Their numbers are far above Kafka's, and Kafka's readers skip
+//! The types from 20,000 on are Hawser's own. Their numbers are far above Kafka's, and Kafka's readers skip
 //! the types that they do not know.
 
 use hawser_model::PartitionId;
@@ -20,6 +20,8 @@ const DEPARTURE: i16 = 20_000;
 const DELETION: i16 = 20_001;
 const SILENCE: i16 = 20_002;
 const OWNER: i16 = 20_003;
+const SHARE_GROUP: i16 = 20_004;
+const SHARE_MEMBER: i16 = 20_005;
 
 /// The part of a group that a record holds.
 #[derive(Debug)]
@@ -40,6 +42,9 @@ pub enum Item {
     Silence(Name),
     /// The user to whose share of the memory budget the group is charged.
     Owner,
+    /// The epoch of a share group, and the topics that it has subscribed to.
+    ShareGroup,
+    ShareMember(Name),
 }
 
 /// A partition as a key names it. A topic that is deleted and created again has the same keys.
@@ -77,6 +82,8 @@ impl Item {
             Self::Deletion => (DELETION, None),
             Self::Silence(id) => (SILENCE, Some(id)),
             Self::Owner => (OWNER, None),
+            Self::ShareGroup => (SHARE_GROUP, None),
+            Self::ShareMember(id) => (SHARE_MEMBER, Some(id)),
         };
         Record::tombstone(key_type, |to| {
             to.string(Some(group));
@@ -107,6 +114,8 @@ impl Item {
             DELETION => |_| Some(Self::Deletion),
             SILENCE => |from| read_name(from).map(Self::Silence),
             OWNER => |_| Some(Self::Owner),
+            SHARE_GROUP => |_| Some(Self::ShareGroup),
+            SHARE_MEMBER => |from| read_name(from).map(Self::ShareMember),
             other => return Err(Unreadable::Type(other)),
         };
         record.read_key(|from| Some((read_name(from)?, read_item(from)?)))

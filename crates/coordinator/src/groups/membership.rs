@@ -1,12 +1,15 @@
-//! A group's members, under either protocol, and the conversion from one protocol to the other.
+//! A group's members, under any protocol, and the conversion from one protocol to another.
 //!
 //! # Invariant
 //!
 //! A group that has any consumer-protocol member uses that protocol, and may also have classic
 //! members. It becomes classic again once only those are left. A change of protocol erases the
 //! records of the old one and writes those of the new one, in one log entry.
+//!
+//! Only a group without any state becomes a share group, and stays one until it is deleted.
 
 use std::collections::BTreeSet;
+use std::mem::discriminant;
 use std::time::Duration;
 
 use hawser_model::{Instant, Timestamp, TopicId};
@@ -21,6 +24,7 @@ use super::key::Item;
 use super::memory_size::{empty_group_bytes, empty_member_bytes};
 use super::offsets::Commit;
 use super::scope::Scope;
+use super::share::Share;
 use crate::pattern::Pattern;
 use crate::{Name, Record, Reply, Ticket, Unreadable};
 
@@ -31,6 +35,8 @@ pub enum Membership {
     Classic(Classic),
     /// The broker assigns, and moves partitions one member at a time (KIP-848).
     Consumer(Consumer),
+    /// The broker assigns, and members may read the same partition (KIP-932).
+    Share(Share),
 }
 
 impl Default for Membership {
@@ -44,6 +50,7 @@ impl Membership {
         match self {
             Self::Classic(group) => group.member_count(),
             Self::Consumer(group) => group.member_count(),
+            Self::Share(group) => group.member_count(),
         }
     }
 
@@ -51,13 +58,32 @@ impl Membership {
         match self {
             Self::Classic(group) => group.state(),
             Self::Consumer(group) => group.state(),
+            Self::Share(group) => group.state(),
         }
+    }
+
+    /// Kafka's name for the type of the group.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Classic(_) => "classic",
+            Self::Consumer(_) => "consumer",
+            Self::Share(_) => "share",
+        }
+    }
+
+    pub fn share(&self) -> Option<&Share> {
+        if let Self::Share(group) = self { Some(group) } else { None }
+    }
+
+    pub fn share_mut(&mut self) -> Option<&mut Share> {
+        if let Self::Share(group) = self { Some(group) } else { None }
     }
 
     pub fn protocol_type(&self) -> &str {
         match self {
             Self::Classic(group) => group.protocol_type(),
             Self::Consumer(_) => "consumer",
+            Self::Share(_) => "share",
         }
     }
 
@@ -65,6 +91,7 @@ impl Membership {
         match self {
             Self::Classic(group) => group.has_member(id),
             Self::Consumer(group) => group.has_member(id),
+            Self::Share(group) => group.has_member(id),
         }
     }
 
@@ -73,6 +100,7 @@ impl Membership {
         match self {
             Self::Classic(group) => group.sessions(),
             Self::Consumer(group) => group.sessions(scope),
+            Self::Share(group) => group.sessions(scope),
         }
     }
 
@@ -80,13 +108,16 @@ impl Membership {
         match self {
             Self::Classic(group) => group.end_session_at(id, time),
             Self::Consumer(group) => group.end_session_at(id, time),
+            Self::Share(group) => group.end_session_at(id, time),
         }
     }
 
-    /// Renews the session of a consumer-protocol member whose heartbeat is refused.
+    /// Renews the session of a member whose ConsumerGroupHeartbeat or ShareGroupHeartbeat is refused.
     pub fn renew(&mut self, scope: &mut Scope, id: &str) {
-        if let Self::Consumer(group) = self {
-            group.renew(scope, id);
+        match self {
+            Self::Classic(_) => {}
+            Self::Consumer(group) => group.renew(scope, id),
+            Self::Share(group) => group.renew(scope, id),
         }
     }
 
@@ -95,17 +126,26 @@ impl Membership {
         match self {
             Self::Classic(group) => group.member_bytes().collect(),
             Self::Consumer(group) => group.member_bytes().collect(),
+            Self::Share(group) => group.member_bytes().collect(),
         }
     }
 
     /// The memory of the partitions that the broker has assigned, in bytes.
     pub fn partition_bytes(&self) -> usize {
-        if let Self::Consumer(group) = self { group.partition_bytes() } else { 0 }
+        match self {
+            Self::Classic(_) => 0,
+            Self::Consumer(group) => group.partition_bytes(),
+            Self::Share(group) => group.partition_bytes(),
+        }
     }
 
     /// The memory of the compiled patterns, and of the topics that subscriptions resolve to, in bytes.
     pub fn subscription_bytes(&self) -> usize {
-        if let Self::Consumer(group) = self { group.subscription_bytes() } else { 0 }
+        match self {
+            Self::Classic(_) => 0,
+            Self::Consumer(group) => group.subscription_bytes(),
+            Self::Share(group) => group.subscription_bytes(),
+        }
     }
 
     /// An upper bound on the bytes that a JoinGroup adds.
@@ -116,6 +156,7 @@ impl Membership {
                 group.bytes_of(&join.id, join.profile.instance.as_deref()),
                 join.profile.converted_bytes(&join.id),
             ),
+            Self::Share(_) => return 0,
         };
         let [own, new] =
             [self.protocol_type(), &join.protocol_type].map(|it| empty_group_bytes(group_id, it));
@@ -140,7 +181,7 @@ impl Membership {
                     own + converted + group.member_count() * empty_member_bytes(group_id),
                 )
             }
-            Self::Classic(_) => (0, 0),
+            Self::Classic(_) | Self::Share(_) => (0, 0),
         }
     }
 
@@ -163,6 +204,7 @@ impl Membership {
                 *self = Self::Classic(vacated);
                 self.join(scope, join)
             }
+            Self::Share(_) => Err(ErrorCode::InconsistentGroupProtocol),
         }
     }
 
@@ -177,6 +219,7 @@ impl Membership {
             Self::Consumer(group) => {
                 group.sync(scope, request).map(|it| scope.reply(ticket, Reply::Synced(it)))
             }
+            Self::Share(_) => Err(ErrorCode::UnknownMemberId),
         }
     }
 
@@ -188,6 +231,7 @@ impl Membership {
         match self {
             Self::Classic(group) => group.heartbeat(scope, request),
             Self::Consumer(group) => group.classic_heartbeat(scope, request),
+            Self::Share(_) => Err(ErrorCode::UnknownMemberId),
         }
     }
 
@@ -199,6 +243,7 @@ impl Membership {
         match self {
             Self::Classic(group) => group.leave(scope, leavers),
             Self::Consumer(group) => group.evict(scope, leavers),
+            Self::Share(_) => vec![Err(ErrorCode::UnknownMemberId); leavers.len()],
         }
     }
 
@@ -206,6 +251,8 @@ impl Membership {
         match self {
             Self::Classic(group) => group.admit_commit(scope, commit),
             Self::Consumer(group) => group.admit_commit(commit),
+            Self::Share(_) if commit.knows_member_epochs() => Err(ErrorCode::GroupIdNotFound),
+            Self::Share(_) => Err(ErrorCode::IllegalGeneration),
         }
     }
 
@@ -216,6 +263,10 @@ impl Membership {
     ) -> Result<ConsumerGroupHeartbeatResponse, Rejection> {
         let mut converted = match self {
             Self::Consumer(group) => return group.heartbeat(scope, heartbeat),
+            Self::Share(_) => {
+                let advice = "this is a share group; give consumers a group.id of their own";
+                return Err(Rejection::new(ErrorCode::GroupIdNotFound, advice));
+            }
             Self::Classic(_) if !heartbeat.is_joining() => {
                 return Err(Rejection::new(ErrorCode::UnknownMemberId, "join the group first"));
             }
@@ -261,30 +312,40 @@ impl Membership {
         match std::mem::take(self) {
             Self::Classic(group) => group.erase(scope),
             Self::Consumer(group) => group.erase(scope),
+            Self::Share(group) => group.erase(scope),
         }
     }
 
     /// Compaction may have removed any record that a later one replaced, so a member can come before
     /// its group, and either may be the first sign of a change of protocol.
     pub fn replay(&mut self, item: Item, record: &Record) -> Result<(), Unreadable> {
-        let is_classic = matches!(item, Item::ClassicGroup | Item::Departure(_));
-        match self {
-            Self::Classic(group) if is_classic => return group.replay(item, record),
-            Self::Consumer(_) if matches!(item, Item::ConsumerGroup) && record.is_tombstone() => {
-                *self = Self::default();
+        let ends_group =
+            matches!(item, Item::ConsumerGroup | Item::ShareGroup) && record.is_tombstone();
+        let owner = match item {
+            Item::ClassicGroup | Item::Departure(_) => Self::default(),
+            Item::ShareGroup | Item::ShareMember(_) => Self::Share(Share::default()),
+            _ => Self::Consumer(Consumer::default()),
+        };
+        if discriminant(self) != discriminant(&owner) {
+            if record.is_tombstone() {
+                return Ok(());
             }
-            Self::Consumer(group) if !is_classic => return group.replay(item, record),
-            _ if record.is_tombstone() => return Ok(()),
-            Self::Classic(_) => *self = Self::Consumer(Consumer::default()),
-            Self::Consumer(_) => *self = Self::default(),
+            *self = owner;
         }
-        self.replay(item, record)
+        match self {
+            _ if ends_group => *self = Self::default(),
+            Self::Classic(group) => group.replay(item, record)?,
+            Self::Consumer(group) => group.replay(item, record)?,
+            Self::Share(group) => group.replay(item, record)?,
+        }
+        Ok(())
     }
 
     pub fn resume(&mut self, scope: &mut Scope) {
         match self {
             Self::Classic(group) => group.resume(scope),
             Self::Consumer(group) => group.resume(scope),
+            Self::Share(group) => group.resume(scope),
         }
     }
 
@@ -292,14 +353,16 @@ impl Membership {
         match self {
             Self::Classic(group) => group.wake(scope),
             Self::Consumer(group) => group.wake(scope),
+            Self::Share(group) => group.wake(scope),
         }
     }
 
-    /// Whether the group has had members, and has none now.
+    /// Whether the group has had members, has none now, and so may expire. A share group never does.
     pub fn is_vacated(&self) -> bool {
         match self {
             Self::Classic(group) => !group.has_members() && group.changed_at().is_some(),
             Self::Consumer(group) => !group.has_members(),
+            Self::Share(_) => false,
         }
     }
 
@@ -310,6 +373,7 @@ impl Membership {
             Self::Classic(group) => group.changed_at().unwrap_or_default(),
             Self::Consumer(group) if group.is_changing() => scope.now.latest,
             Self::Consumer(group) => group.changed_at(),
+            Self::Share(_) => scope.now.latest,
         }
     }
 
@@ -319,6 +383,7 @@ impl Membership {
         let topics = match self {
             Self::Classic(group) => group.topics_read(scope.cluster),
             Self::Consumer(group) => group.topics_read(scope),
+            Self::Share(_) => None,
         };
         scope.workload.spend(scope.group_work);
         topics

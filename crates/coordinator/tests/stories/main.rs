@@ -8,6 +8,7 @@ mod memory_budget;
 mod migration;
 mod offsets;
 mod records;
+mod share;
 mod silence;
 mod stage;
 mod transactions;

@@ -15,6 +15,7 @@ use proptest::sample::Index;
 use crate::classic::{self, GROUP};
 use crate::consumer;
 use crate::offsets::{CLIENT, NOBODY, producer};
+use crate::share::Worker;
 use crate::stage::{DAY, SECOND, at};
 use crate::transactions::{end, under_way};
 
@@ -52,6 +53,16 @@ fn life_of_a_group() -> Vec<Entry> {
     stage.log
 }
 
+fn life_of_a_share_group() -> Vec<Entry> {
+    let mut stage = consumer::stage_with(4);
+    let mut workers = ["first", "second"].map(Worker::new);
+    workers.iter_mut().for_each(|worker| stage.report(worker).unwrap());
+    stage.pass(SECOND);
+    workers.iter().for_each(|worker| stage.quit(worker).unwrap());
+    stage.act(|groups, context| groups.delete(context, GROUP)).unwrap();
+    stage.log
+}
+
 fn life_of_a_transactional_id() -> Vec<Entry> {
     let (mut stage, truck, _) = under_way();
     stage.pass(SECOND);
@@ -83,6 +94,7 @@ fn the_bytes_of_every_type_of_record_are_as_they_were() {
     assert_eq!(types, [1, 2, 3, 5, 7, 8, 20_000, 20_001].into());
     for (name, log) in [
         ("consumer-offsets", life_of_a_group()),
+        ("share-members", life_of_a_share_group()),
         ("transaction-state", life_of_a_transactional_id()),
     ] {
         let batches = log.iter().flat_map(|entry| entry.to_batch(Default::default()).body);
@@ -168,6 +180,7 @@ proptest! {
     #[test]
     fn no_record_makes_a_replay_panic(which: Index, part in 0..3_usize, place: Index, byte: Option<u8>) {
         _ = replay::<Groups>(mangled(&life_of_a_group(), which, part, place, byte));
+        _ = replay::<Groups>(mangled(&life_of_a_share_group(), which, part, place, byte));
         _ = replay::<Transactions>(mangled(&life_of_a_transactional_id(), which, part, place, byte));
     }
 }

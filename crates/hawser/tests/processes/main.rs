@@ -31,6 +31,7 @@ mod oauth;
 mod replication_factor;
 mod restart;
 mod security;
+mod share_members;
 mod shell;
 mod shortages;
 mod tiering;

@@ -26,10 +26,10 @@ pub struct Reader<'a> {
 }
 
 /// Topics that have the same readers, so that their partitions are interchangeable.
-struct Pool {
+pub struct Pool {
     /// Indexes into the list of readers, sorted by the readers' names.
-    readers: Vec<usize>,
-    topics: Vec<TopicId>,
+    pub readers: Vec<usize>,
+    pub topics: Vec<TopicId>,
 }
 
 impl Assignor {
@@ -70,7 +70,7 @@ impl Assignor {
     }
 }
 
-fn pools(readers: &[Reader]) -> Vec<Pool> {
+pub fn pools(readers: &[Reader]) -> Vec<Pool> {
     let mut alike = BTreeMap::<_, Vec<_>>::new();
     for (place, reader) in readers.iter().enumerate() {
         alike.entry(reader.topics).or_default().push(place);

@@ -11,13 +11,15 @@
 
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{
-    ConsumerGroupHeartbeatResponse, HeartbeatRequest, SyncGroupRequest,
+    ConsumerGroupHeartbeatResponse, HeartbeatRequest, ShareGroupHeartbeatResponse, SyncGroupRequest,
 };
 
 use super::{BUSY, Group, ITEM_WORK};
 use crate::groups::classic::Join;
 use crate::groups::consumer::{Heartbeat, Rejection};
+use crate::groups::membership::Membership;
 use crate::groups::scope::Scope;
+use crate::groups::share::{self, Share};
 use crate::groups::silence::LONGEST_GRACE;
 use crate::memory_budget::{self, Charge, MEMBER_BYTES};
 use crate::{Reply, Ticket};
@@ -105,7 +107,11 @@ impl Group {
     pub fn doubt_member(&mut self, scope: &mut Scope, id: &str) {
         if self.membership.has_member(id) {
             let configs = scope.cluster.configs().of(Some(scope.group));
-            let grace = LONGEST_GRACE.max(scope.settings.heartbeat_interval(configs) * 4 / 3);
+            let interval = match self.membership {
+                Membership::Share(_) => share::config(scope).heartbeat_interval,
+                _ => scope.settings.heartbeat_interval(configs),
+            };
+            let grace = LONGEST_GRACE.max(interval * 4 / 3);
             self.membership.end_session_at(id, scope.now.instant + grace);
             scope.wake_by(scope.now.instant + grace);
         }
@@ -127,6 +133,42 @@ impl Group {
         }
         self.grow(scope, growth).map_err(|code| Rejection::new(code, memory_budget::ADVICE))?;
         self.membership.consumer_heartbeat(scope, beat)
+    }
+
+    pub fn share_heartbeat(
+        &mut self,
+        scope: &mut Scope,
+        beat: share::Heartbeat,
+    ) -> Result<ShareGroupHeartbeatResponse, Rejection> {
+        if self.membership.share().is_none() && self.exists() {
+            let advice = "this is not a share group; give share consumers a group.id of their own";
+            return Err(Rejection::new(ErrorCode::GroupIdNotFound, advice));
+        }
+        if self.membership.share().is_none() && !beat.is_joining() {
+            return Err(ErrorCode::UnknownMemberId.into());
+        }
+        self.hear_from(scope, beat.member_id());
+        scope.user.clone_from(&beat.client.user);
+        let (growth, work) = beat.cost(scope.group, self.membership.share());
+        if self.admit_work(scope, work).is_err() {
+            self.membership.renew(scope, beat.member_id());
+            return Err(Rejection::busy());
+        }
+        scope.workload.spend(work);
+        let full = |code| Rejection::new(code, memory_budget::ADVICE);
+        self.grow(scope, growth).map_err(full)?;
+        self.make_share(scope).map_err(full)?.heartbeat(scope, beat)
+    }
+
+    /// The share group. One without members is created if the group has no state at all.
+    pub fn make_share(&mut self, scope: &mut Scope) -> Result<&mut Share, ErrorCode> {
+        self.admit_work(scope, 0)?;
+        if self.is_blank() {
+            // That also charges for the group itself.
+            self.grow(scope, 1)?;
+            self.membership = Membership::Share(Share::create(scope));
+        }
+        self.membership.share_mut().ok_or(ErrorCode::GroupIdNotFound)
     }
 
     /// Charges the members for more bytes, if those fit the group and the memory budget.

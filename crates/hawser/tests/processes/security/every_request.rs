@@ -30,7 +30,7 @@ const NEED_NO_RIGHT: [ApiKey; 6] = [
 
 #[test]
 fn every_request_takes_just_the_rights_that_are_named_here() -> Result<()> {
-    let locked = Locked::with_truck(one_broker())?;
+    let locked = Locked::with_truck(one_broker().set("broker.share_groups", "true"))?;
     let (mut admin, truck) = (locked.log_in("admin")?, locked.log_in("truck")?);
     let scans = admin.call(&with!(MetadataRequest { topics: None }), 12)?.topics.remove(0);
     let mut walk = Walk { admin, truck, walked: NEED_NO_RIGHT.map(|key| key as i16).into() };
@@ -41,7 +41,7 @@ fn every_request_takes_just_the_rights_that_are_named_here() -> Result<()> {
     transactions(&mut walk)?;
     operations(&mut walk)?;
     users(&mut walk)?;
-    // These are not advertised here.
+    // Those that come after ShareGroupDescribe close the connection.
     walk.walked.extend(SERVED.iter().filter(|it| is_of_share_groups(it.0)).map(|it| it.0 as i16));
     let forgotten: Vec<_> =
         SERVED.iter().filter(|it| !walk.walked.contains(&(it.0 as i16))).collect();
@@ -212,6 +212,13 @@ fn groups(walk: &mut Walk) -> Result<()> {
             subscribed_topic_names: Some(vec![name("scans")])
         })
     })?;
+    walk.check(&[member[0], on_topic(Describe, "scans")], |_| {
+        with!(ShareGroupHeartbeatRequest {
+            group_id: name("g"),
+            subscribed_topic_names: Some(vec![name("scans")])
+        })
+    })?;
+    walk.check(&onlooker, |_| with!(ShareGroupDescribeRequest { group_ids: vec![name("g")] }))?;
     walk.check(&onlooker, |_| with!(DescribeGroupsRequest { groups: vec![name("g")] }))?;
     walk.check(&onlooker, |_| with!(ConsumerGroupDescribeRequest { group_ids: vec![name("g")] }))?;
     walk.check(&[on_group(Delete, "g")], |_| {
