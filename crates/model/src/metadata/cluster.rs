@@ -429,6 +429,7 @@ impl Topic {
     pub const GROUPS: &str = "__consumer_offsets";
     /// Holds the state of transactions.
     pub const TRANSACTIONS: &str = "__transaction_state";
+    const LONGEST_NAME: usize = crate::text::LONGEST_NAME;
 
     /// Whether this is an internal topic, to which only coordinators may write. Such a topic is
     /// always compacted, never gains partitions and is never deleted.
