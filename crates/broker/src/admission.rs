@@ -110,7 +110,8 @@ pub struct Place(Lane, u64);
 
 /// `W` stands for a waiting request, and is handed back with its ticket.
 pub struct Admission<W> {
-    waiting: [Turns<(Demand, W)>; LANES],
+    /// Each with the time at which it began to wait.
+    waiting: [Turns<(Demand, Instant, W)>; LANES],
     /// The sum of [`Demand::cost`] over each lane's tickets, but for claims and writes that have passed.
     taken: [u64; LANES],
     memory_bytes: u64,
@@ -288,9 +289,15 @@ impl<W> Admission<W> {
     }
 
     /// Queues a request that [`Self::try_admit`] has refused.
-    pub fn wait(&mut self, demand: Demand, account: &mut Account, waiter: W) -> Place {
+    pub fn wait(
+        &mut self,
+        demand: Demand,
+        account: &mut Account,
+        waiter: W,
+        now: Instant,
+    ) -> Place {
         let turns = &mut self.waiting[demand.lane as usize];
-        Place(demand.lane, turns.push((demand, waiter), demand.bytes, account))
+        Place(demand.lane, turns.push((demand, now, waiter), demand.bytes, account))
     }
 
     /// Takes a request out of the queue, if it is still there.
@@ -304,15 +311,15 @@ impl<W> Admission<W> {
         let (lane, number) = (1..=LANES).find_map(|later| {
             let lane = (self.step.last_lane + later) % LANES;
             let turns = &self.waiting[lane];
-            let next @ (_, &(demand, _)) = turns.next()?;
+            let next @ (_, &(demand, ..)) = turns.next()?;
             // A claim is only a client's word, so it holds up no write that has already arrived.
             let waits_for_claims =
                 !self.fits(demand, now) && self.fits(Demand { arrive_within: None, ..demand }, now);
-            let (number, &(demand, _)) =
+            let (number, &(demand, ..)) =
                 if waits_for_claims { turns.least_served()? } else { next };
             self.fits(demand, now).then_some((lane, number))
         })?;
-        let (demand, waiter) = self.waiting[lane].serve(number);
+        let (demand, _, waiter) = self.waiting[lane].serve(number);
         Some((waiter, self.admit(demand, now)))
     }
 
@@ -335,9 +342,12 @@ impl<W> Admission<W> {
         }
         let demand = Demand { arrive_within: None, ..claim.demand };
         if !self.window.is_narrow() {
-            return self.wait(demand, account, waiter);
+            return self.wait(demand, account, waiter, now);
         }
-        Place(Lane::Write, self.waiting[Lane::Write as usize].push_front((demand, waiter), account))
+        Place(
+            Lane::Write,
+            self.waiting[Lane::Write as usize].push_front((demand, now, waiter), account),
+        )
     }
 
     /// Ends a claim for which hardly any bytes are coming.
@@ -422,6 +432,12 @@ impl<W> Admission<W> {
 
     pub fn writes_wait(&self) -> bool {
         !self.waiting[Lane::Write as usize].is_empty()
+    }
+
+    /// For how long the oldest write that waits has done so. Its client's next ones wait behind it, unseen.
+    pub fn writes_held_for(&self, now: Instant) -> Duration {
+        let oldest = self.waiting[Lane::Write as usize].oldest().map(|it| it.1).min();
+        now - oldest.unwrap_or(now)
     }
 
     pub fn window_bytes(&self, now: Instant) -> u64 {

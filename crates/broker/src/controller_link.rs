@@ -282,6 +282,7 @@ impl ControllerLink {
             tunnels: Vec::new(),
             unreached_controllers: Vec::new(),
             debts: Vec::new(),
+            writes_held_for: Duration::ZERO,
             lacks_token_keys: false,
             proposals: Vec::new(),
             candidates: Vec::new(),

@@ -142,6 +142,7 @@ impl OverloadDetector {
             .take()
             .into_iter()
             .for_each(|it| self.debts.background.note_usual(it, now));
+        laps.trials.drain(..).for_each(|it| self.debts.add_trial(it));
         for lap in laps.late.drain(..) {
             self.debts.add(lap, self.for_followers.0.max(1.0), timeout, now);
         }

@@ -66,7 +66,7 @@ pub trait Environment {
     }
 
     /// How many partitions the replica's broker leads. Among equally good candidates, the one with
-    /// the fewest is elected.
+    /// the fewest is elected. A broker that can take no more counts as having the most.
     fn leader_count(&self, replica: &Replica) -> u32;
 
     /// Whether the replica's broker must turn away every client that logs in with a token.

@@ -76,6 +76,7 @@ pub use self::brokers::Admission;
 use self::brokers::Sessions;
 use self::disks::Disks;
 use self::held_names::HeldNames;
+use self::leadership::Shares;
 use self::log_start::LogStarts;
 use self::operations::Operator;
 pub use self::pending::PendingImage;
@@ -104,6 +105,7 @@ pub struct StateMachine {
     sessions: Sessions,
     disks: Disks,
     slow_disks: SlowDisks,
+    shares: Shares,
     held_names: HeldNames,
     log_starts: LogStarts,
     progress: ReplicaProgress,
@@ -161,6 +163,7 @@ impl StateMachine {
             sessions: Sessions::new(&pending),
             disks: Disks::default(),
             slow_disks: SlowDisks::default(),
+            shares: Shares::default(),
             held_names: HeldNames::inheriting(&image.cluster),
             log_starts,
             progress: ReplicaProgress::default(),
@@ -218,6 +221,7 @@ impl StateMachine {
         self.progress.take_reports(pending, id, &heartbeat.replicas);
         self.balancer.meters.take_reports(pending.cluster(), &heartbeat.replicas);
         self.slow_disks.hear(id, &heartbeat.debts);
+        self.shares.hear(id, heartbeat.writes_held_for, now);
         if !self.sessions.was_sent_since_takeover(heartbeat) {
             return;
         }
@@ -260,7 +264,9 @@ impl StateMachine {
         }
         if self.repair_pass.is_due(now) {
             pending.refresh_racks(placement::usable_brokers(pending));
-            self.slow_disks.run(pending);
+            let meters = &self.balancer.meters;
+            self.slow_disks.run(pending, &mut self.shares, meters);
+            self.shares.run(pending, meters);
             self.repair.run(pending);
         }
         if self.leadership_pass.is_due(now) {

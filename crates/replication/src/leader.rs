@@ -24,7 +24,7 @@ use hawser_protocol::peer::pull::{Follow, Progress, Step};
 use crate::{Log, commit};
 use lag::Lag;
 use laps::Lap;
-pub use laps::{Laps, LateLap};
+pub use laps::{Laps, LateLap, TrialLap};
 use newcomer::Newcomer;
 pub use subscription::Pending;
 use subscription::Subscription;

@@ -61,7 +61,12 @@ impl Rig {
     }
 
     fn ask(&mut self, connection: usize) {
-        self.queue.wait(write(Self::GREEDY_BYTES), &mut self.accounts[connection], connection);
+        self.queue.wait(
+            write(Self::GREEDY_BYTES),
+            &mut self.accounts[connection],
+            connection,
+            Instant::default(),
+        );
     }
 
     /// Returns how long the write will take.
@@ -116,7 +121,7 @@ fn light_writes_that_overfill_the_window_do_not_keep_a_large_one_out() {
                 queue.finish(ticket, now);
             }
             if ms == 20_000 {
-                queue.wait(large, &mut Account::default(), ());
+                queue.wait(large, &mut Account::default(), (), Instant::default());
             }
             let light = queue.try_admit(write(4000), &mut Account::default(), now);
             unanswered.extend(light.map(|ticket| (now + 2 * TIMEOUT, ticket)));
@@ -263,7 +268,7 @@ fn while_writes_wait_for_memory_a_connection_that_is_answered_no_sooner_passes_n
     let (account, now) = (&mut Account::default(), start + 30 * MS);
     let [first, _second] =
         [(); 2].map(|()| queue.try_admit(write(3 * MIB / 2), account, start).unwrap());
-    queue.wait(write(2 * MIB), &mut Account::default(), ());
+    queue.wait(write(2 * MIB), &mut Account::default(), (), Instant::default());
 
     first.answered(account, now);
     queue.end_step(Duration::ZERO, clocks(now));
@@ -275,7 +280,7 @@ fn while_writes_wait_for_memory_a_connection_that_is_answered_no_sooner_passes_n
 fn a_request_that_gives_up_holds_nobody_up() {
     let (mut queue, now) = (Admission::new(MIB as u64, QUEUE_TIME), Instant::default());
     let _inside = queue.try_admit(write(3 * MIB / 4), &mut Account::default(), now).unwrap();
-    let place = queue.wait(write(MIB), &mut Account::default(), ());
+    let place = queue.wait(write(MIB), &mut Account::default(), (), Instant::default());
     assert!(queue.try_admit(write(MIB / 8), &mut Account::default(), now).is_none());
     queue.give_up(place);
     assert!(queue.try_admit(write(MIB / 8), &mut Account::default(), now).is_some());
@@ -309,7 +314,7 @@ impl Storm {
         let (demand, account) = (Demand::arriving_write(bytes, TIMEOUT), &mut Account::default());
         let claim = self.queue.try_admit(demand, account, self.now);
         if claim.is_none() {
-            self.queue.wait(demand, account, producer);
+            self.queue.wait(demand, account, producer, Instant::default());
         }
         claim
     }
@@ -359,7 +364,7 @@ fn claims_that_send_nothing_lapse_and_hold_up_no_write_that_has_arrived() {
     let mut storm = Storm::on_a_saturated_link();
     let _liars = [0, 1, 2].map(|liar| storm.claim(liar, 100 * MIB));
     for producer in 4..10 {
-        storm.queue.wait(write(20_000), &mut Account::default(), producer);
+        storm.queue.wait(write(20_000), &mut Account::default(), producer, Instant::default());
     }
     assert_eq!(storm.admit_all().len(), 6);
 
@@ -375,7 +380,9 @@ fn floods_of_admin_requests_and_of_bulk_requests_do_not_shut_each_other_out() {
         let (mut queue, now) = (Admission::new(MEMORY_BYTES, QUEUE_TIME), Instant::default());
         for (lane, (key, bytes)) in [DescribeConfigs, Metadata].into_iter().zip(sizes).enumerate() {
             let demand = Demand::of(Some(key), bytes, false).unwrap();
-            (0..10_000).for_each(|_| _ = queue.wait(demand, &mut Account::default(), lane));
+            (0..10_000).for_each(|_| {
+                _ = queue.wait(demand, &mut Account::default(), lane, Instant::default())
+            });
         }
         let header = Header { key: Metadata, version: 0, correlation_id: 0, client_id: None };
         let mut request = Request { header, body: RequestBody::Metadata(Default::default()) };
@@ -396,7 +403,12 @@ fn floods_of_admin_requests_and_of_bulk_requests_do_not_shut_each_other_out() {
 fn a_pause_of_the_process_during_a_large_request_is_not_followed_by_a_longer_rest() {
     let (mut queue, now) = (Admission::new(MEMORY_BYTES, QUEUE_TIME), Instant::default());
     let key = ApiKey::Metadata;
-    queue.wait(Demand::of(Some(key), 4 * MIB, false).unwrap(), &mut Account::default(), ());
+    queue.wait(
+        Demand::of(Some(key), 4 * MIB, false).unwrap(),
+        &mut Account::default(),
+        (),
+        Instant::default(),
+    );
     let header = Header { key, version: 0, correlation_id: 0, client_id: None };
     let mut request = Request { header, body: RequestBody::Metadata(Default::default()) };
     let ((), ticket) = queue.admit_next(now).unwrap();
@@ -419,7 +431,7 @@ fn an_admin_lane_rests_after_work_that_was_done_when_the_controller_answered() {
     queue.end_step(100 * MS, clocks(now));
     queue.finish(ticket, now);
 
-    queue.wait(demand, &mut Account::default(), ());
+    queue.wait(demand, &mut Account::default(), (), Instant::default());
     assert!(queue.admit_next(now + 699 * MS).is_none());
     assert!(queue.try_admit(write(MIB), &mut Account::default(), now).is_some());
     assert!(queue.admit_next(now + 700 * MS).is_some());

@@ -164,6 +164,11 @@ impl<T> Turns<T> {
         has_had_its_turn.or(next).copied()
     }
 
+    /// The oldest request that has had its turn, and the oldest that has not.
+    pub fn oldest(&self) -> impl Iterator<Item = &T> {
+        [0, BEHIND].into_iter().filter_map(|rank| Some(&self.waiting.range(rank..).next()?.1.what))
+    }
+
     pub fn least_served(&self) -> Option<(u64, &T)> {
         self.by_given.first().map(|&(_, number)| (number, &self.waiting[&number].what))
     }

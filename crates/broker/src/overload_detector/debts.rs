@@ -15,7 +15,7 @@ use std::time::Duration;
 use hawser_model::Instant;
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::DebtReport;
-use hawser_replication::LateLap;
+use hawser_replication::{LateLap, TrialLap};
 
 use super::background::Background;
 
@@ -27,10 +27,16 @@ const STALLS_PER_TIMEOUT: u32 = 3;
 const HABIT: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(5);
 /// A debt that has fallen below the stall timeout divided by this is forgotten.
 const NEGLIGIBLE_SHARE: u32 = 128;
+/// A trial goes by about the last three seconds, and is forgotten once its laps were allowed less than this.
+const TRIAL_HALF_LIFE: Duration = Duration::from_secs(2);
+const NEGLIGIBLE_TRIAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Debts {
     debts: BTreeMap<Place, Debt>,
+    /// For the disks that are marked as slow: what all their laps took, and what they were allowed. A debt
+    /// cannot clear a disk where its peers have debts too, nor one that is too far behind to end a lap.
+    trials: BTreeMap<Place, [Duration; 2]>,
     pub background: Background,
 }
 
@@ -82,11 +88,21 @@ impl Debts {
         debt.peers_wait = (debt.peers_wait * 7 + peers_wait) / 8;
     }
 
+    pub fn add_trial(&mut self, lap: TrialLap) {
+        let [took, allowed] = self.trials.entry(lap.place).or_default();
+        (*took, *allowed) = (*took + lap.took, *allowed + lap.allowed);
+    }
+
     /// A disk that is marked as slow owes no more than the timeout, so that its recovery shows as soon
     /// after an hour as after a minute.
     pub fn decay(&mut self, elapsed: Duration, timeout: Duration, is_slow: impl Fn(Place) -> bool) {
         let left = 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
         self.background.fade(left);
+        self.trials.retain(|&place, sums| {
+            *sums =
+                sums.map(|it| it.mul_f64(0.5f64.powf(elapsed.div_duration_f64(TRIAL_HALF_LIFE))));
+            is_slow(place) && sums[1] >= NEGLIGIBLE_TRIAL
+        });
         self.debts.retain(|&place, debt| {
             let most = if is_slow(place) { timeout } else { Duration::MAX };
             debt.owed = debt.owed.min(most).mul_f64(left);
@@ -98,9 +114,15 @@ impl Debts {
     pub fn reports(&self, timeout: Duration) -> Vec<DebtReport> {
         let report = |(&place, &Debt { owed, weighed, wait, peers_wait, .. })| {
             let percent = (100.0 * owed.div_duration_f64(timeout)) as u32;
-            DebtReport { place, percent, wait, peers_wait, stands_out: weighed >= timeout }
+            let stands_out = weighed >= timeout;
+            (place, DebtReport { percent, wait, peers_wait, stands_out, ..DebtReport::none(place) })
         };
-        self.debts.iter().map(report).collect()
+        let mut reports = BTreeMap::from_iter(self.debts.iter().map(report));
+        for (&place, [took, allowed]) in &self.trials {
+            reports.entry(place).or_insert(DebtReport::none(place)).keeps_pace =
+                Some(took <= allowed);
+        }
+        reports.into_values().collect()
     }
 }
 

@@ -316,6 +316,7 @@ impl Rig {
             tunnels: Vec::new(),
             unreached_controllers: Vec::new(),
             debts: Vec::new(),
+            writes_held_for: Duration::ZERO,
             lacks_token_keys: false,
             proposals,
             candidates: Vec::new(),

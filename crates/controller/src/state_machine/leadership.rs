@@ -1,7 +1,11 @@
 //! Preferred leader election, done gradually.
 
-use hawser_model::PartitionId;
+mod leaders;
+mod shares;
 
+use hawser_model::{Instant, PartitionId};
+
+pub use self::shares::Shares;
 use super::index::place;
 use super::pending::PendingImage;
 use crate::rules;
@@ -15,8 +19,7 @@ pub fn elect_preferred_leaders(pending: &mut PendingImage) {
         return;
     }
     let is_due = |&(&id, &since): &(&PartitionId, &_)| {
-        pending.now() - since >= pending.settings().leader_rebalance_delay
-            && may_elect_preferred(pending, id)
+        has_waited(pending, since) && may_elect_preferred(pending, id)
     };
     let due = pending.displaced().iter().filter(is_due).map(|(&id, _)| id);
     Vec::from_iter(due.take(RETURNS_PER_PASS))
@@ -24,8 +27,16 @@ pub fn elect_preferred_leaders(pending: &mut PendingImage) {
         .for_each(|id| elect_preferred(pending, id));
 }
 
-/// For a partition whose preferred replica is in sync.
+fn has_waited(pending: &PendingImage, displaced_since: Instant) -> bool {
+    pending.now() - displaced_since >= pending.settings().leader_rebalance_delay
+}
+
+/// For a partition whose preferred replica is in sync. A limited broker gets its leaders from [`Shares`].
 pub fn may_elect_preferred(pending: &PendingImage, id: PartitionId) -> bool {
+    !pending.is_limited(pending.partition(id).replicas[0].node) && is_preferred_able(pending, id)
+}
+
+fn is_preferred_able(pending: &PendingImage, id: PartitionId) -> bool {
     !is_preferred_stranded(pending, id)
         && !is_preferred_keyless(pending, id)
         && !is_preferred_slow(pending, id)

@@ -61,6 +61,8 @@ pub struct PendingImage {
     unreachable: BTreeMap<NodeId, Vec<NodeId>>,
     /// The brokers that have none of the token issuer's keys, as last reported.
     keyless: BTreeSet<NodeId>,
+    /// The brokers that lead [less than their shares](super::leadership::Shares).
+    limited: BTreeSet<NodeId>,
     confirmed_times: ConfirmedTimes,
 }
 
@@ -96,6 +98,7 @@ impl PendingImage {
             spaces: Map::default(),
             unreachable: BTreeMap::new(),
             keyless: BTreeSet::new(),
+            limited: BTreeSet::new(),
             confirmed_times: ConfirmedTimes::default(),
         };
         for (id, partition) in image.cluster.partitions() {
@@ -322,6 +325,14 @@ impl PendingImage {
 
     pub fn lacks_token_keys(&self, broker: NodeId) -> bool {
         self.keyless.contains(&broker)
+    }
+
+    pub fn set_limited(&mut self, broker: NodeId, is_limited: bool) {
+        _ = if is_limited { self.limited.insert(broker) } else { self.limited.remove(&broker) };
+    }
+
+    pub fn is_limited(&self, broker: NodeId) -> bool {
+        self.limited.contains(&broker)
     }
 
     pub fn are_linked(&self, one: NodeId, other: NodeId) -> bool {

@@ -3,6 +3,7 @@
 //! Leaders time their replicas, and report each disk's *debt*: for how long its replicas have lately
 //! been late. A slow broker or link shows as a debt on each of that broker's disks. The verdict is
 //! given here, since only the controller hears all leaders and can bound how much is marked.
+//! Where the cause may be overload, the broker first [gives up its leaders](Shares), which costs no replica.
 //!
 //! # Invariant
 //!
@@ -11,7 +12,8 @@
 //! that would make more than a fifth of the brokers, rounded up, have a marked one. The marks are in
 //! the metadata. A new controller knows no more than those, and starts each probation afresh.
 
-use std::cmp::Reverse;
+mod testimony;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -20,19 +22,14 @@ use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::admin::{Place, Slowness};
 use hawser_protocol::peer::control::DebtReport;
 
+use self::testimony::Testimony;
+use super::leadership::Shares;
 use super::pending::PendingImage;
 use super::repair::places_of;
 use super::reporter::EventText;
+use super::traffic::Meters;
 use crate::rules::Health;
 
-/// The stall timeout, in the unit of a debt.
-const LIMIT_PERCENT: u32 = 100;
-/// A debt is excused up to this multiple of the peers' debts.
-const BAD_LUCK: u32 = 4;
-/// A debt is a share of the time, so where all are often late, none can be a multiple of the others'.
-/// One of this size is excused only by peers whose own late writes wait more than a third as long.
-const LASTING_PERCENT: u32 = 250;
-const MUCH_LONGER: u32 = 3;
 /// A disk that stalls again within this time after a stall is slow.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(30);
 const BROKERS_PER_SLOW_ONE: usize = 5;
@@ -55,12 +52,8 @@ pub struct SlowDisks {
 struct Stalls {
     last_seen: Instant,
     has_recovered: bool,
-}
-
-/// What the other brokers' debts excuse.
-struct Excuse {
-    percent: u32,
-    wait: Duration,
+    /// The longest time between two of them.
+    longest_gap: Duration,
 }
 
 struct Probation {
@@ -68,9 +61,6 @@ struct Probation {
     last_slow: Instant,
     slowness: Slowness,
 }
-
-/// The reports about each broker's disks, each with the broker that made it.
-struct Testimony(BTreeMap<NodeId, Vec<(NodeId, DebtReport)>>);
 
 impl SlowDisks {
     pub fn hear(&mut self, from: NodeId, debts: &[DebtReport]) {
@@ -86,7 +76,7 @@ impl SlowDisks {
         pending.is_slow(place).then(known)
     }
 
-    pub fn run(&mut self, pending: &mut PendingImage) {
+    pub fn run(&mut self, pending: &mut PendingImage, shares: &mut Shares, meters: &Meters) {
         if !pending.cluster().marks_slow_disks() {
             return;
         }
@@ -98,7 +88,19 @@ impl SlowDisks {
             self.review_marks(pending, &testimony, id);
         }
         let relapsed = self.note_stalls(pending);
-        self.mark_the_slowest(pending, &testimony, &relapsed);
+        let mut late = testimony.outliers(pending);
+        for id in BTreeSet::from_iter(late.iter().map(|it| it.1.place.broker)) {
+            let own = late.iter().filter(|it| it.1.place.broker == id);
+            let worst = own.max_by_key(|it| it.1.percent).expect("it has a debt");
+            if testimony.may_be_overload(pending, worst)
+                && shares.relieve(pending, meters, &worst.1)
+            {
+                late.retain(|it| it.1.place.broker != id);
+            }
+        }
+        let late = late.into_iter().map(|it| it.1).filter(|it| it.stands_out);
+        let suspects = late.chain(relapsed.into_iter().map(DebtReport::none)).collect();
+        self.mark_the_slowest(pending, suspects, shares, meters);
     }
 
     /// Returns the disks that are stalled for the second time or more, unless too many brokers have stalls.
@@ -108,9 +110,10 @@ impl SlowDisks {
             for (&disk, _) in broker.disks.iter().filter(|it| it.1.state == DiskState::Stalled) {
                 let (place, first) = (
                     Place { broker: broker.id, disk },
-                    Stalls { last_seen: now, has_recovered: false },
+                    Stalls { last_seen: now, has_recovered: false, longest_gap: Duration::ZERO },
                 );
                 let stalls = self.stalls.entry(place).or_insert(first);
+                stalls.longest_gap = stalls.longest_gap.max(now - stalls.last_seen);
                 stalls.last_seen = now;
                 relapsed.extend(stalls.has_recovered.then_some(place));
             }
@@ -127,30 +130,16 @@ impl SlowDisks {
     fn mark_the_slowest(
         &mut self,
         pending: &mut PendingImage,
-        testimony: &Testimony,
-        relapsed: &[Place],
+        mut outliers: Vec<DebtReport>,
+        shares: &mut Shares,
+        meters: &Meters,
     ) {
         let has_room =
             live_brokers(pending).filter(|it| has_mark(it)).count() < most_slow_brokers(pending);
-        let is_outlier = |&&(from, debt): &&(NodeId, DebtReport)| {
-            debt.stands_out && debt.percent >= LIMIT_PERCENT && {
-                let excuse = testimony.excuse(pending, debt.place.broker, from);
-                (debt.percent - LIMIT_PERCENT) / BAD_LUCK >= excuse.percent
-                    || debt.percent >= LASTING_PERCENT && debt.wait >= excuse.wait * MUCH_LONGER
-            }
-        };
-        let may_be_marked = |place: Place| {
-            !pending.is_slow(place)
-                && pending.health(place) >= Health::Degraded
-                && (has_room || has_mark(pending.broker(place.broker)))
-        };
-        let debts = live_brokers(pending).flat_map(|it| testimony.about(it.id));
-        let debts = debts.filter(|it| may_be_marked(it.1.place)).filter(is_outlier);
-        let (percent, wait, peers_wait, stands_out) = Default::default();
-        let relapsed = relapsed.iter().filter(|&&it| may_be_marked(it));
-        let relapsed =
-            relapsed.map(|&place| DebtReport { place, percent, wait, peers_wait, stands_out });
-        let outliers = Vec::from_iter(debts.map(|it| it.1).chain(relapsed));
+        outliers.retain(|it| {
+            may_be_marked(pending, it.place)
+                && (has_room || has_mark(pending.broker(it.place.broker)))
+        });
         let Some(worst) = outliers.iter().max_by_key(|it| it.percent) else { return };
         let id = worst.place.broker;
         let is_found = |place: &Place| outliers.iter().any(|it| it.place == *place);
@@ -161,12 +150,13 @@ impl SlowDisks {
             let length = doubled.unwrap_or(FIRST_PROBATION).min(LONGEST_PROBATION);
             self.probations.insert(place, Probation { length, last_slow: pending.now(), slowness });
         }
+        shares.note_mark(pending, meters, id);
         set_marks(pending, &places, true, |paths| {
             EventText::disks_turned_slow(id, paths, slowness)
         });
     }
 
-    /// A marked disk keeps up while its debt is under half of the limit, or neither it nor its waits are beyond its peers'.
+    /// A disk that stalls must keep up for twice as long as it has between stalls.
     fn review_marks(&mut self, pending: &mut PendingImage, testimony: &Testimony, id: NodeId) {
         let (now, mut recovered) = (pending.now(), Vec::new());
         for place in places_of(pending.broker(id)).filter(|&it| pending.is_slow(it)) {
@@ -176,15 +166,11 @@ impl SlowDisks {
                 slowness: Slowness::default(),
             };
             let probation = self.probations.entry(place).or_insert(inherited);
-            let debts = testimony.about(id).iter().filter(|it| it.1.place == place);
-            let worst = debts.max_by_key(|it| it.1.percent);
-            let is_late = worst.is_some_and(|&(from, debt)| {
-                let excuse = testimony.excuse(pending, id, from);
-                debt.percent > LIMIT_PERCENT / 2
-                    && (debt.percent > excuse.percent || debt.wait >= excuse.wait * MUCH_LONGER)
-            });
+            let worst = testimony.worst_about(place);
             probation.slowness = worst.map(|it| slowness_in(&it.1)).unwrap_or_default();
-            if is_late || pending.health(place) == Health::Degraded {
+            let between_stalls = self.stalls.get(&place).map(|it| it.longest_gap);
+            probation.length = probation.length.max(2 * between_stalls.unwrap_or_default());
+            if !testimony.keeps_up(pending, place) || pending.health(place) == Health::Degraded {
                 probation.last_slow = now;
                 continue;
             }
@@ -198,53 +184,16 @@ impl SlowDisks {
     }
 }
 
-impl Testimony {
-    /// A broker whose link is slow finds the others late, so a marked one is heard only about itself.
-    fn new(pending: &PendingImage, reports: &BTreeMap<NodeId, Vec<DebtReport>>) -> Self {
-        let mut about = BTreeMap::<_, Vec<_>>::new();
-        for (&from, debts) in reports {
-            let is_credible = !has_mark(pending.broker(from));
-            for debt in debts.iter().filter(|it| is_credible || it.place.broker == from) {
-                about.entry(debt.place.broker).or_default().push((from, *debt));
-            }
-        }
-        Self(about)
-    }
-
-    fn about(&self, broker: NodeId) -> &[(NodeId, DebtReport)] {
-        self.0.get(&broker).map_or(&[], Vec::as_slice)
-    }
-
-    /// The greatest debt, and the longest wait, among the unmarked disks of the brokers that share partitions with the suspect.
-    /// If there are more than two of those, one may be slow by itself, and is passed over. The
-    /// suspect's own word counts only if it is also the accuser.
-    fn excuse(&self, pending: &PendingImage, suspect: NodeId, accuser: NodeId) -> Excuse {
-        let worst_of = |&peer: &NodeId| {
-            let counts = |(from, debt): &&(NodeId, DebtReport)| {
-                (*from != suspect || *from == accuser) && !pending.is_slow(debt.place)
-            };
-            let debts = self.about(peer).iter().filter(counts);
-            debts.fold((0, Duration::ZERO), |most, (_, it)| {
-                (most.0.max(it.percent), most.1.max(it.wait))
-            })
-        };
-        let peers = pending.index().broker(suspect).peers.keys().filter(|&&it| it != suspect);
-        let (percents, waits) = peers.map(worst_of).unzip();
-        Excuse { percent: greatest_shared(percents), wait: greatest_shared(waits) }
-    }
-}
-
-fn greatest_shared<T: Copy + Default + Ord>(mut values: Vec<T>) -> T {
-    values.sort_unstable_by_key(|&it| Reverse(it));
-    values.get(usize::from(values.len() > 2)).copied().unwrap_or_default()
-}
-
 fn live_brokers(pending: &PendingImage) -> impl Iterator<Item = &Broker> {
     pending.cluster().brokers().filter(|it| it.state == BrokerState::Live)
 }
 
 fn most_slow_brokers(pending: &PendingImage) -> usize {
     live_brokers(pending).count().div_ceil(BROKERS_PER_SLOW_ONE)
+}
+
+fn may_be_marked(pending: &PendingImage, place: Place) -> bool {
+    !pending.is_slow(place) && pending.health(place) >= Health::Degraded
 }
 
 fn has_mark(broker: &Broker) -> bool {

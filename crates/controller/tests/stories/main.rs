@@ -12,6 +12,7 @@ mod quorum;
 mod racks;
 mod reach;
 mod resizing;
+mod shares;
 mod slices;
 mod stalls;
 mod topic_defaults;

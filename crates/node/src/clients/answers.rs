@@ -132,6 +132,10 @@ impl Outbox {
         self.clients.gate.writes_wait()
     }
 
+    pub fn writes_held_for(&self) -> Duration {
+        self.clients.gate.writes_held_for()
+    }
+
     /// Returns the time by which the admission queue needs another step, if it does.
     pub fn end_step(&mut self, took: Duration) -> Option<Instant> {
         let due = self.clients.gate.end_step(took);

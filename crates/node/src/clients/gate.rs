@@ -71,6 +71,11 @@ impl Gate {
         self.writes_wait.load(Relaxed)
     }
 
+    /// See [`Admission::writes_held_for`].
+    pub fn writes_held_for(&self) -> Duration {
+        self.queue.lock().writes_held_for(clock::instant())
+    }
+
     /// Changes the queue, and then admits the waiting requests that may now go.
     fn change<T>(&self, change: impl FnOnce(&mut Queue, Instant) -> T) -> T {
         let (now, mut queue) = (clock::instant(), self.queue.lock());
@@ -103,7 +108,7 @@ impl Seat {
     }
 
     pub async fn enter(&self, demand: Demand) -> Pass {
-        self.wait(|queue, account, waiter, _| queue.wait(demand, account, waiter)).await
+        self.wait(|queue, account, waiter, now| queue.wait(demand, account, waiter, now)).await
     }
 
     async fn wait(

@@ -242,7 +242,9 @@ pub struct Heartbeat {
     pub unreachable: Vec<NodeId>,
     /// The disks, of any broker, that have lately held up this one's commits.
     pub debts: Vec<DebtReport>,
-    /// The nodes that this one reaches only through a third. The I/O layer fills this in, and the next two.
+    /// For how long admission has held back the oldest write that waits. The I/O layer fills this in, and the next three.
+    pub writes_held_for: Duration,
+    /// The nodes that this one reaches only through a third.
     pub tunnels: Vec<NodeId>,
     /// The controllers that this node last failed to reach, each with the address that it tried.
     pub unreached_controllers: Vec<(NodeId, Address)>,
@@ -325,6 +327,7 @@ hawser_format::schema! {
         15 stored: Position,
         20 unreachable: Vec<NodeId> [optional],
         21 debts: Vec<DebtReport> [since 6, ignorable],
+        22 writes_held_for: Duration [since 6, ignorable],
         23 echoes: Option<Vec<Nonce>> [since 5, ignorable],
         29 standbys: Vec<NodeId> [optional],
         30 controller_disk: Option<String> [optional],

@@ -20,6 +20,8 @@ use crate::Log;
 
 /// A lap is late if it takes this many times as long as the others', and a margin longer.
 const MUCH_SLOWER: u32 = 3;
+/// A marked replica that is late by this much is not waited for, since its lap may never end.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Lap {
@@ -27,6 +29,17 @@ pub struct Lap {
     began: Instant,
     /// Set once all the other in-sync replicas have made the write durable.
     peers_took: Option<Duration>,
+    /// When this replica did.
+    reached_at: Option<Instant>,
+}
+
+/// A lap of a replica whose disk is marked as slow, late or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TrialLap {
+    pub place: Place,
+    pub took: Duration,
+    /// Half of what would have been late.
+    pub allowed: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +53,7 @@ pub struct LateLap {
 #[derive(Debug, Default)]
 pub struct Laps {
     pub late: Vec<LateLap>,
+    pub trials: Vec<TrialLap>,
     /// The longest that a write has taken on all replicas but its slowest. No one replica can lengthen it.
     pub longest_on_peers: Option<Duration>,
 }
@@ -75,21 +89,28 @@ impl Leader {
                 *slot = None;
                 continue;
             };
-            if let Some(lap) = slot.as_mut().filter(|it| others >= it.end) {
-                lap.peers_took.get_or_insert(now - lap.began);
-            }
-            let ended = slot.take_if(|it| durable >= Some(it.end));
-            if has_appended && durable.is_some() {
-                slot.get_or_insert(Lap { end: log.end(), began: now, peers_took: None });
+            let ended = slot.take_if(|it| it.has_ended(durable, others, is_marked, now));
+            if has_appended && (durable.is_some() || is_marked) {
+                slot.get_or_insert(Lap {
+                    end: log.end(),
+                    began: now,
+                    peers_took: None,
+                    reached_at: None,
+                });
             }
             laps.longest_on_peers = laps.longest_on_peers.max(ended.and_then(|it| it.peers_took));
-            if let Some(Lap { began, peers_took: Some(peers_took), .. }) = ended
-                && let took = now - began
-                && took > (peers_took * MUCH_SLOWER).max(peers_took + margin)
+            let Some(Lap { began, peers_took: Some(peers_took), reached_at, .. }) = ended else {
+                continue;
+            };
+            let took = reached_at.unwrap_or(now) - began;
+            let is_late = took > (peers_took * MUCH_SLOWER).max(peers_took + margin);
+            if (is_late || is_marked)
                 && let Some(replica) = self.confirmed.replica(id)
             {
                 let place = Place { broker: replica.node, disk: replica.disk };
-                laps.late.push(LateLap { place, took, peers_took });
+                let allowed = (peers_took * MUCH_SLOWER + margin) / 2;
+                laps.late.extend(is_late.then_some(LateLap { place, took, peers_took }));
+                laps.trials.extend(is_marked.then_some(TrialLap { place, took, allowed }));
             }
         }
     }
@@ -101,5 +122,29 @@ impl Leader {
         let mut others = peers.map(|it| it.durable()).chain((id != self.replica_id).then_some(own));
         let first_two = others.next()?.min(others.next()?);
         others.fold(first_two, Option::min)
+    }
+}
+
+impl Lap {
+    /// A marked replica's lap lasts until the others have ended it too, so that it gains by being quicker.
+    fn has_ended(
+        &mut self,
+        durable: Option<Offset>,
+        others: Offset,
+        is_marked: bool,
+        now: Instant,
+    ) -> bool {
+        if others >= self.end {
+            self.peers_took.get_or_insert(now - self.began);
+        }
+        if durable >= Some(self.end) {
+            self.reached_at.get_or_insert(now);
+        }
+        let is_hopeless = |peers_took| now - self.began > peers_took * MUCH_SLOWER + GIVEN_UP_AFTER;
+        match self.peers_took {
+            _ if !is_marked => self.reached_at.is_some(),
+            Some(peers_took) => self.reached_at.is_some() || is_hopeless(peers_took),
+            None => false,
+        }
     }
 }

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use hawser_broker::admission::Admission;
 use hawser_broker::{Broker, Caller, Effect};
 use hawser_model::{Instant, NodeId, Nonce, Now};
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::FromBroker;
 use tracing::info;
 
 use super::process::BrokerRole;
@@ -56,7 +58,13 @@ impl Sim {
             }
             Effect::Probe { .. } => unreachable!("the simulated operator has no connection"),
             Effect::Answer { id, reply } => self.hear_answer(id, reply),
-            Effect::Send { to, message } => self.send_message(node, to, message),
+            Effect::Send { to, mut message } => {
+                if let Message::ToController(FromBroker::Heartbeat(heartbeat)) = &mut message {
+                    let now = self.clocks(node).instant;
+                    heartbeat.writes_held_for = self.broker(node).admission.writes_held_for(now);
+                }
+                self.send_message(node, to, message)
+            }
             Effect::Locate { node: peer, .. } => {
                 self.process(node).located.insert(peer);
             }

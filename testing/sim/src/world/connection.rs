@@ -467,7 +467,7 @@ impl Sim {
                 continue;
             }
             self.coverage().count("admission: a request waited");
-            let place = self.broker(node).admission.wait(demand, &mut account, id);
+            let place = self.broker(node).admission.wait(demand, &mut account, id, now);
             (self.unread(id).account, self.unread(id).first) = (account, Progress::Waiting(place));
             return self.wake(node);
         }

@@ -1,6 +1,7 @@
 //! A disk, a broker or a link that is much slower than its peers stops holding up commits, and is named.
 
 mod shared;
+mod starved;
 
 use std::time::Duration;
 
@@ -214,6 +215,56 @@ fn a_disk_is_found_among_brokers_that_are_all_often_late() {
         assert_eq!(fleet.sim.state(fleet.partitions[0], A), Some(Behind));
         fleet.crowd(&mut dice, stops, seconds(4));
     }
+}
+
+/// It is twice as slow as its peers once they are slow too, which would never have earned it the mark.
+#[test]
+fn a_marked_disk_stays_out_until_it_is_about_as_quick_as_its_peers() {
+    let mut fleet = Fleet::new(3);
+    fleet.pace_disks(C, Pace::Slow(millis(200)));
+    fleet.write_for(FOUND_WITHIN);
+    fleet.does_without(C);
+    [A, B].into_iter().for_each(|it| fleet.pace_disks(it, Pace::Slow(millis(70))));
+    assert_eq!(fleet.write_until(seconds(60), |it| it.in_sync_on(C) > 0), None);
+
+    fleet.pace_disks(C, Pace::Slow(millis(70)));
+    assert!(fleet.write_until(seconds(60), |it| it.in_sync_on(C) == 6).is_some());
+}
+
+#[test]
+fn a_marked_disk_that_is_too_far_behind_to_be_timed_stays_out() {
+    let mut fleet = Fleet::new(3);
+    fleet.pace_disks(C, SLOW);
+    fleet.does_without(C);
+    fleet.sim.lose(|packet| packet.to == C && is_feed(packet));
+    assert_eq!(fleet.write_until(seconds(40), |it| it.named().is_empty()), None);
+}
+
+#[test]
+fn a_disk_that_stalls_twice_a_minute_is_not_let_back_in_between() {
+    let mut fleet = Fleet::new(3);
+    let scans = fleet.partitions[0];
+    let disk = fleet.sim.disk_holding(scans, A);
+    let returns = [(); 4].map(|()| {
+        fleet.sim.drive(disk).pace = Pace::Hung;
+        fleet.write_for(seconds(2));
+        fleet.sim.drive(disk).pace = Pace::Normal;
+        fleet.write_for(seconds(24));
+        fleet.sim.state(scans, A) == Some(InSync)
+    });
+    assert_eq!(returns, [true, false, false, false]);
+}
+
+#[test]
+fn a_broker_that_was_slow_gets_its_leaders_back_one_after_the_other() {
+    let mut fleet = Fleet::new(3);
+    fleet.pace_disks(C, SLOW);
+    fleet.does_without(C);
+    fleet.pace_disks(C, Pace::Normal);
+
+    assert!(fleet.write_until(seconds(30), |it| it.led_by(C) > 0).is_some());
+    let took = fleet.write_until(seconds(30), |it| it.led_by(C) == 2);
+    assert!(took.is_some_and(|it| it > seconds(1)), "{took:?}");
 }
 
 #[test]

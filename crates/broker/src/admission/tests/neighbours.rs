@@ -108,7 +108,7 @@ impl World {
                 if let Some(ticket) = queue.try_admit(write(WRITE_BYTES), &mut it.account, now) {
                     self.begin(number, ticket);
                 } else {
-                    queue.wait(write(WRITE_BYTES), &mut it.account, number);
+                    queue.wait(write(WRITE_BYTES), &mut it.account, number, Instant::default());
                     it.is_waiting = true;
                     seen[it.disk].held_back += 1;
                 }

@@ -47,6 +47,8 @@ pub struct Broker {
     pub is_in_leader_rack: bool,
     /// False while it lacks the token issuer's keys.
     pub may_lead: bool,
+    /// It cannot take the leaders that it has, and is given nothing more.
+    pub is_limited: bool,
     pub disks: Range<usize>,
     /// How many partitions it shares with each other broker.
     pub peers: BTreeMap<usize, u32>,
@@ -249,6 +251,7 @@ impl Layout {
         };
         broker == own
             || self.others(replica).all(|it| it != broker)
+                && !self.brokers[broker].is_limited
                 && in_rack_of(broker) <= in_rack_of(own)
                 && (replica != partition.leader || self.may_succeed(partition, broker))
                 && self.has_room_for_peers(replica, broker)
@@ -256,7 +259,7 @@ impl Layout {
 
     fn may_succeed(&self, partition: &Partition, broker: usize) -> bool {
         let [old, new] = [self.broker_of(partition.leader), broker].map(|it| &self.brokers[it]);
-        new.may_lead && (new.is_in_leader_rack || !old.is_in_leader_rack)
+        new.may_lead && !new.is_limited && (new.is_in_leader_rack || !old.is_in_leader_rack)
     }
 
     /// A broker that has too few peers must be given some, even if the others have enough.

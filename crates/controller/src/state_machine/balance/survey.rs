@@ -73,6 +73,7 @@ impl Survey {
                 rack: racks[&broker.id],
                 is_in_leader_rack: leader_rack.is_some() && broker.rack.as_ref() == leader_rack,
                 may_lead: !pending.lacks_token_keys(broker.id),
+                is_limited: pending.is_limited(broker.id),
                 disks: first..layout.disks.len(),
                 peers: BTreeMap::new(),
             });

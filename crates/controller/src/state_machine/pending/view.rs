@@ -86,7 +86,8 @@ impl Environment for View<'_> {
     }
 
     fn leader_count(&self, replica: &Replica) -> u32 {
-        self.pending.index.broker(replica.node).leaders
+        let leaders = self.pending.index.broker(replica.node).leaders;
+        if self.pending.is_limited(replica.node) { u32::MAX } else { leaders }
     }
 
     fn lacks_token_keys(&self, replica: &Replica) -> bool {

@@ -133,6 +133,19 @@ impl EventText {
         Self::new(Severity::Recovery, title, list(paths)).about(&[broker])
     }
 
+    /// `waits` are its own and its peers'.
+    pub fn broker_overloaded(id: NodeId, sign: &str, waits: [Duration; 2]) -> Self {
+        let [wait, peers_wait] = waits.map(|it| it.as_millis());
+        let detail =
+            format!("{sign} {wait} ms, against {peers_wait} ms on its peers, so it leads less");
+        Self::new(Severity::Warning, format!("broker {id} is overloaded"), detail).about(&[id])
+    }
+
+    pub fn broker_bears_its_share(id: NodeId) -> Self {
+        let title = format!("broker {id} is no longer overloaded");
+        Self::new(Severity::Recovery, title, "it has all its leaders back").about(&[id])
+    }
+
     pub fn controllers_changed(id: NodeId, has_joined: bool) -> Self {
         let change = if has_joined { "is now a voter" } else { "has left the quorum" };
         Self::new(Severity::Routine, format!("controller {id} {change}"), "")

@@ -27,6 +27,9 @@ pub struct Broker {
     /// While this is set, this broker's replicas never catch up.
     pub lagging: bool,
     pub lacks_token_keys: bool,
+    pub writes_held_for: Duration,
+    /// In each report, of each partition that it leads and that has a size.
+    pub traffic: Traffic,
     pub run: Option<Run>,
 }
 
@@ -168,6 +171,7 @@ impl Broker {
             tunnels: Vec::new(),
             unreached_controllers: Vec::new(),
             debts: Vec::new(),
+            writes_held_for: self.writes_held_for,
             lacks_token_keys: self.lacks_token_keys,
             proposals: Vec::new(),
             candidates: Vec::new(),
@@ -231,9 +235,10 @@ impl Broker {
             {
                 if partition.leader == Some(replica_id) {
                     heartbeat.proposals.extend(propose(cluster, id, partition, data));
-                    heartbeat.replicas.extend(
-                        data.sizes.get(&id).map(|&bytes| figures(id, replica_id, bytes, data)),
-                    );
+                    heartbeat.replicas.extend(data.sizes.get(&id).map(|&bytes| ReplicaReport {
+                        traffic: self.traffic,
+                        ..figures(id, replica_id, bytes, data)
+                    }));
                 } else if partition.leader.is_none() {
                     let end = Offset::new(self.log_end);
                     let position = LogPosition { epoch: LeaderEpoch::default(), end };

@@ -87,6 +87,8 @@ impl World {
             log_end: 0,
             lagging: false,
             lacks_token_keys: false,
+            writes_held_for: Duration::ZERO,
+            traffic: Default::default(),
             run: None,
         };
         self.brokers.insert(id, broker);

@@ -56,6 +56,16 @@ pub struct DebtReport {
     pub peers_wait: Duration,
     /// Whether the debt reaches the stall timeout even if waits such as other brokers have too count for less.
     pub stands_out: bool,
+    /// For a disk that is marked as slow: whether its writes have lately been about as quick as its peers'. `None` if none was timed.
+    pub keeps_pace: Option<bool>,
+}
+
+impl DebtReport {
+    /// Of a disk that owes nothing.
+    pub fn none(place: Place) -> Self {
+        let (percent, wait, peers_wait, stands_out, keeps_pace) = Default::default();
+        Self { place, percent, wait, peers_wait, stands_out, keeps_pace }
+    }
 }
 
 /// A final commit report: the position that a replica knew to be committed when its disk failed.
@@ -80,7 +90,10 @@ hawser_format::schema! {
         0 disk: DiskId, 1 disk_session: Nonce, 2 state: DiskState, 3 position: u64,
         4 total_bytes: u64, 5 free_bytes: u64,
     }
-    struct DebtReport { 0 place: Place, 1 percent: u32, 2 wait: Duration, 3 peers_wait: Duration, 4 stands_out: bool }
+    struct DebtReport {
+        0 place: Place, 1 percent: u32, 2 wait: Duration, 3 peers_wait: Duration, 4 stands_out: bool,
+        5 keeps_pace: Option<bool> [optional],
+    }
     struct FinalCommit {
         0 replica_id: ReplicaId, 1 committed: LogPosition,
         2 bound: Option<LogPosition> [optional],
