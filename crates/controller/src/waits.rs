@@ -100,6 +100,16 @@ pub fn for_founding(absent: &[NodeId]) -> MetadataWait {
     ))
 }
 
+/// The controllers have no metadata, and the missing brokers run, but are still opening their disks.
+pub fn for_opening_disks(missing: &Missing) -> MetadataWait {
+    let text = format!(
+        "the cluster is founded once {} have opened, since they may hold an earlier one. If a disk \
+         hangs, restart its broker without it",
+        name("the disks of broker", &missing.brokers)
+    );
+    MetadataWait { is_precaution: true, ..missing.wait(text, None) }
+}
+
 pub fn for_any_copy() -> MetadataWait {
     let text = "the controllers have lost the metadata, and no running broker has a copy; start the \
                 brokers with their disks, or restore a controller's disk from a backup";

@@ -247,7 +247,11 @@ impl Guard {
         if has_forgotten_all || brokers.is_some() {
             let brokers = brokers.unwrap_or_default();
             let missing = Missing::new(absent.collect(), brokers, &self.witnesses, roster, log);
-            let wait = waits::after_restart(&missing);
+            let wait = if is_new {
+                waits::for_opening_disks(&missing)
+            } else {
+                waits::after_restart(&missing)
+            };
             let needed = wait.recovery.as_ref().filter(|it| !it.without.is_empty())?;
             if !self.consent.1.covers(needed) {
                 self.wait = Some(wait);

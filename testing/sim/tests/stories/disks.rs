@@ -33,6 +33,20 @@ fn the_status_shows_a_new_disk_whose_first_opening_hangs() {
 }
 
 #[test]
+fn controllers_that_wait_for_a_disk_to_open_before_founding_do_not_speak_of_lost_decisions() {
+    let mut sim = Sim::just_started(Setup::default(), Sim::story_seed());
+    let bays = Vec::from_iter(sim.bays(A));
+    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);
+    let mut texts = std::collections::BTreeSet::new();
+    for _ in 0..300 {
+        sim.run_for(millis(50));
+        texts.extend(sim.metadata_wait().map(|it| it.text));
+    }
+    assert!(texts.iter().any(|it| it.contains("disks of broker 1 have opened")), "{texts:?}");
+    assert!(texts.iter().all(|it| !it.contains("lost")), "{texts:?}");
+}
+
+#[test]
 fn a_failed_sync_retires_its_disk_for_good_and_no_other() {
     let (mut sim, hurt, spared) = two_disks();
     let (disk, mut truck) = (sim.disk_holding(hurt, A), sim.sender(hurt));
