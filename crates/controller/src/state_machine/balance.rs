@@ -40,6 +40,9 @@ use crate::notes::Note;
 
 /// Bounds the work of one pass, and the elections that clients meet at once.
 const MOVES_PER_PASS: usize = 256;
+/// Unasked, a pass changes partitions with this part of the traffic. A change delays its writes for a retry or a jump,
+/// about 150 ms, so under a third of a percent of all writes feel a plan.
+const TRAFFIC_PER_PASS: f64 = 0.01;
 /// What has not been started of a plan by then is planned again, from newer loads.
 const PLAN_LIFETIME: Duration = Duration::from_secs(600);
 /// A forecast that nobody has fetched in this time is dropped.
@@ -151,10 +154,13 @@ impl Balancer {
             });
             return false;
         };
+        let mut traffic = 0.0;
         work.changes.retain(|change| {
-            let has_room = mover.started.len() < MOVES_PER_PASS;
+            let has_room =
+                mover.started.len() < MOVES_PER_PASS && (is_asked || traffic < TRAFFIC_PER_PASS);
             let outcome = if has_room { change.start(mover) } else { Err(Obstacle::Busy) };
             self.started.extend(outcome.is_ok().then_some(change.id));
+            traffic += if outcome.is_ok() { change.weight } else { 0.0 };
             work.has_started_any |= outcome.is_ok();
             work.is_incomplete |= outcome == Err(Obstacle::Nowhere);
             outcome == Err(Obstacle::Busy)

@@ -88,6 +88,11 @@ impl Bins {
         self.total[resource as usize] * self.fraction(bin)
     }
 
+    /// A load's part of the total. That of a trickle is small, even if there is nothing else.
+    pub fn part(&self, load: Load, resource: Resource) -> f64 {
+        load[resource as usize] / (self.scale[resource as usize] * self.capacity)
+    }
+
     pub fn scale(&self, bin: usize, resource: Resource) -> f64 {
         self.scale[resource as usize] * self.capacities[bin]
     }

@@ -11,6 +11,7 @@ use hawser_model::PartitionId;
 use hawser_model::metadata::MoveReason;
 use hawser_protocol::peer::admin::Place;
 
+use super::bins::{Level, Resource};
 use super::layout::{Layout, Partition};
 use super::survey::is_movable;
 use crate::state_machine::index::place;
@@ -21,6 +22,8 @@ pub struct Change {
     pub id: PartitionId,
     pub from: Vec<Place>,
     pub to: Vec<Place>,
+    /// The partition's part of all the leaders' bytes or batches, whichever is more.
+    pub weight: f64,
 }
 
 /// Those that copy nothing come first, and then the busiest.
@@ -33,8 +36,12 @@ pub fn changes_in(layout: &Layout) -> Vec<Change> {
     changed.sort_by_cached_key(|it| {
         (is_moved(it), Reverse(it.traffic.bytes_in + it.traffic.bytes_out))
     });
+    let part = |it: &Partition, resource| {
+        layout.bins(Level::Leaders).part(it.load(Level::Leaders), resource)
+    };
     let change = |it: &Partition| Change {
         id: it.id,
+        weight: part(it, Resource::Bytes).max(part(it, Resource::Batches)),
         from: layout.places_before(it).collect(),
         to: layout.places_after(it).collect(),
     };

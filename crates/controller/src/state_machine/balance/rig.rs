@@ -39,6 +39,8 @@ pub struct Rig {
     pub copied_bytes: u64,
     pub moved_replicas: usize,
     pub changed_leaders: usize,
+    /// The most traffic, in bytes a second, of the partitions whose changes one pass has started.
+    pub most_at_once: f64,
     racks: u32,
     disks: u64,
 }
@@ -55,6 +57,7 @@ impl Rig {
             copied_bytes: 0,
             moved_replicas: 0,
             changed_leaders: 0,
+            most_at_once: 0.0,
             racks,
             disks,
         };
@@ -149,6 +152,8 @@ impl Rig {
                 rules::end_move(partition, view);
             });
         }
+        let rates = self.balancer.started.iter().filter_map(|it| self.rates.get(it));
+        self.most_at_once = self.most_at_once.max(rates.sum());
         if let Some(before) = before {
             self.balancer.started.clone().into_iter().for_each(|id| self.check(&before, id));
         }

@@ -92,6 +92,19 @@ fn a_new_broker_gets_its_share_within_two_minutes_and_little_else_is_copied() {
 }
 
 #[test]
+fn a_plan_changes_only_a_small_part_of_the_traffic_at_a_time() {
+    let mut rig = Rig::new(0, 3, 0, 2, &Settings::default());
+    let partitions = rig.create(400, 3);
+    rig.load(&partitions, 100.0 * MB, 0.0);
+    (0..3).for_each(|_| _ = rig.add_broker());
+
+    assert!(rig.run(3) > 400);
+
+    assert!(rig.most_at_once < 1.5 * MB, "{}", rig.most_at_once);
+    assert_even(&rig, ());
+}
+
+#[test]
 fn a_broker_that_leads_the_hottest_partition_leads_little_else() {
     for seed in 0..20 {
         let mut rig = Rig::new(seed, 4, 0, 1, &Settings::default());
