@@ -1,8 +1,8 @@
 # A transaction of which a batch was given up can still be shown in part
 
-Status: open
+Status: fixed, wrong answer
 
-Open in part. Fixed at feature levels 5 and 6 where a header and the marker survive. The rest is a [limit of the guarantees](../../docs/guarantees.md#transactions-in-doubt).
+Fixed at feature levels 5 and 6 wherever any batch of it survives in the partition with the loss. The rest has no cure, and is a [limit of the guarantees](../../docs/guarantees.md#transactions-in-doubt).
 What [hiding it in one partition](given-up-batch-tears-a-transaction.md) had left. Found by a developer or a reviewer, and shown on processes by a tester.
 
 **How it showed.** A transaction writes a debit to one partition and a credit to another, and commits. Every replica of the credit is lost, and an operator gives it up. A `read_committed` consumer still got the debit.
@@ -30,14 +30,33 @@ The offsets that the transaction committed stay, so a job that reads, processes 
 The search there begins at the log's start, so that the operator decides on the whole transaction, and passes the holes that compaction has left. Compaction does not wait for it.
 A committed transaction in doubt keeps its serial number, so an operator's abort hides it everywhere. Brokers put the list into the object store, and [a restore leaves those in doubt](../restores-in-doubt.md).
 
+**If its marker is lost.** A batch carries no serial number, so the same disks result whichever of the producer's transactions between two surviving markers wrote here. An abort used to leave the other partitions as they were.
+It now names those *suspects* in the metadata: all after the partition's last surviving marker, up to its next one, or else up to the last commit that the coordinator knows to have added this partition.
+
+- If that leaves one, and it is known to have committed, it is hidden everywhere. That is so for a producer whose every transaction writes there, and which wrote no more.
+- Otherwise each leader searches its log, and the committed suspects are put in doubt. An abort of one hides it everywhere, and the operator commits the rest. A reader never waits for that search to be safe: it meets no suspect's batch without a verdict.
+- An open transaction is aborted by WriteTxnMarkers, also from Kafka's tool. Its leader appends the marker only once the controller has stored the suspects, so a crash between the two leaves it in doubt.
+- The same holds where only the coordinator has lost the decision, since its markers may have reached some partitions.
+
+| rejected by argument | why |
+|---|---|
+| Hide all suspects | `abort --in-doubt` would then drop whole, acknowledged transactions that nobody had seen listed |
+| Put them in doubt at the loss, and not at the abort | Readers of partitions that have lost nothing would wait even where the operator then commits, which is the usual decision |
+| Narrow them by append times | Stamps err by up to 3 s, and a busy producer's suspects are already bounded by its markers |
+| A serial number in each batch | Exact, but it changes the layout of every transactional write |
+
+It costs a second decision, and a read of the headers of each partition in which the producer has a later marker. A producer that seldom writes to the harmed partition has many suspects, so all but the first and last 32 of a partition share one line.
+A mirror's copy hides only those that the operator aborts one by one, and shows a suspect until then.
+
 **What is left.**
 
 | case | why |
 |---|---|
 | Readers that were past it before the loss | No cure is possible. The transaction was whole when they read it |
 | All that it wrote in the partition is lost with the headers | No cure is possible. The same disks would result had another producer written those offsets |
-| Its marker is lost | It is in doubt where it has lost batches, but an abort there leaves its other partitions as they are. Batches carry no serial number, and the coordinator merges a producer's outcomes into runs. So the same disks result whichever of the producer's transactions between two surviving markers wrote here. Putting all of those in doubt in every partition would be a cure, and is not built |
 | A mirror shows a part until it has heard of the loss, which takes up to 5 s and waits while it is paused | No cure is possible. It copies each partition by itself, so it may have shown the debit before the credit was copied, and before the loss |
 
 **Tests.** `a_torn_transaction_is_hidden_in_its_other_partitions_too`. `a_torn_transaction_is_hidden_in_a_compacted_topic_too`, `compaction_removes_a_hidden_transaction_on_every_replica_and_keeps_the_earlier_value`, and `a_torn_transaction_that_may_have_replaced_earlier_values_is_left_to_the_operator`.
 `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` now demands the earlier value, where it took the torn one. `a_torn_transaction_is_in_doubt_in_another_partition_that_is_compacted`, `a_transaction_in_doubt_that_the_operator_aborts_is_hidden_in_its_other_partitions_too`.
+For a lost marker: `an_abort_hides_a_transaction_in_its_other_partitions_though_its_marker_is_lost`, `if_it_can_be_one_of_several_those_are_in_doubt`, `it_stays_in_doubt_until_the_controller_has_stored_that`,
+`the_abort_of_a_transaction_whose_marker_is_lost_puts_all_that_it_can_be_in_doubt` and `the_list_stays_short_however_many_it_can_be` fail without the fix. `its_commit_puts_no_other_in_doubt` is their control.

@@ -35,8 +35,8 @@ use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
 pub use hints::{Hints, Origin};
-pub use in_doubt::Finding;
 use in_doubt::InDoubt;
+pub use in_doubt::{Finding, suspects};
 use markers::Markers;
 use outputs::Outputs;
 use pings::Pings;
@@ -365,7 +365,9 @@ impl Coordinators {
     /// The transactions in doubt, as of this broker's present metadata.
     pub fn report_doubts(&mut self, env: &Env, replicas: &mut ReplicaManager) -> DoubtReport {
         self.in_doubt.review(env.view, replicas);
-        self.in_doubt.report(env.view, replicas.replicas())
+        let mut report = self.in_doubt.report(env.view, replicas.replicas());
+        replicas.report_torn_elsewhere(env.view, &mut report);
+        report
     }
 
     pub fn in_doubt(&self) -> &InDoubt {

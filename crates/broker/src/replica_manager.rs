@@ -375,6 +375,14 @@ impl ReplicaManager {
         }
     }
 
+    pub fn report_torn_elsewhere(
+        &mut self,
+        view: &View,
+        report: &mut hawser_protocol::peer::admin::DoubtReport,
+    ) {
+        self.replicas.report_torn_elsewhere(&view.cluster, report);
+    }
+
     pub fn tick_disks(&mut self, env: &mut Env) {
         let (view, timeout) = (env.view, env.view.config.settings.stall_timeout);
         self.agenda.tick(&mut self.replicas, view);

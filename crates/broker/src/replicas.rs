@@ -8,15 +8,14 @@
 //! The few changes that have no consequences to settle each have a method of their own.
 
 mod shard;
+mod torn;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::time::Duration;
 
-use hawser_model::metadata::Cluster;
-use hawser_model::metadata::{Partition, TornTransaction};
+use hawser_model::metadata::Partition;
 use hawser_model::{
-    Instant, LeaderEpoch, LeaderGaps, NodeId, Nonce, Offset, PartitionId, ProducerId, ReplicaId,
-    Retention,
+    Instant, LeaderEpoch, LeaderGaps, NodeId, Nonce, PartitionId, ReplicaId, Retention,
 };
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::Bounds;
@@ -107,10 +106,7 @@ pub struct Replicas {
     to_touch: Vec<ReplicaId>,
     followers_read_until: Cell<Instant>,
     pub served: Served,
-    /// The batches at which readers have stopped, since they may be of a transaction that is torn elsewhere.
-    unjudged: RefCell<std::collections::BTreeMap<(ReplicaId, ProducerId), Offset>>,
-    /// See [`hawser_protocol::peer::admin::DoubtReport::torn_elsewhere`].
-    torn_elsewhere: std::cell::RefCell<Vec<(PartitionId, TornTransaction)>>,
+    searches: torn::Searches,
 }
 
 impl Hosted {
@@ -247,33 +243,6 @@ impl Replicas {
         let replica_id = replica.ok_or(ErrorCode::NotLeaderOrFollower)?.id;
         let hosted = self.get(replica_id).ok_or(ErrorCode::KafkaStorageError)?;
         hosted.leading().ok_or(ErrorCode::NotLeaderOrFollower)
-    }
-
-    pub fn note_unjudged(&self, replica_id: ReplicaId, producer: ProducerId, offset: Offset) {
-        self.unjudged.borrow_mut().insert((replica_id, producer), offset);
-    }
-
-    pub fn note_torn_elsewhere(&self, found: (PartitionId, TornTransaction)) {
-        let mut all = self.torn_elsewhere.borrow_mut();
-        if !all.contains(&found) {
-            all.push(found);
-        }
-    }
-
-    pub fn take_torn_elsewhere(&self) -> Vec<(PartitionId, TornTransaction)> {
-        self.torn_elsewhere.take()
-    }
-
-    /// Begins the searches that readers wait for.
-    pub fn seek_unjudged(&mut self, cluster: &Cluster) {
-        for ((replica_id, producer), offset) in self.unjudged.take() {
-            if let Some(Hosted { replica, .. }) = self.edit(replica_id) {
-                let torn = cluster.intents().torn_elsewhere(producer, replica.partition);
-                let is_compacted =
-                    cluster.topic(replica.partition.topic).is_some_and(|it| it.ever_compacted);
-                replica.log.seek_torn_elsewhere(producer, torn, offset, is_compacted);
-            }
-        }
     }
 
     pub fn note_read_of_follower(&self, now: Instant) {

@@ -231,6 +231,7 @@ impl Requests {
             Listing(it) => it.resume(cx, outcome).map(Listing),
             DeleteGroups(it) => it.resume(cx, place, outcome).map(DeleteGroups),
             DeleteRecords(it) => it.resume(cx, place, outcome).map(DeleteRecords),
+            Aborts(it) => it.resume(cx, outcome).map(Aborts),
             Admin(it) => it.resume(cx, place, outcome).map(Admin),
             Held(mut response) => {
                 purgatory::withdraw_if_unsafe(&mut response, place, outcome);
@@ -362,7 +363,7 @@ fn handle(
         EndTxn(it) => {
             transactions::end(cx, (source, profile), &rights, version, it).map(Waiting::Transaction)
         }
-        WriteTxnMarkers(it) => respond(write_txn_markers::handle(cx, &rights, it)),
+        WriteTxnMarkers(it) => write_txn_markers::handle(cx, &rights, it).map(Waiting::Aborts),
         ListTransactions(it) => {
             listing::transactions(cx, rights, version, it).map(Waiting::Listing)
         }

@@ -150,7 +150,7 @@ impl Notes {
                 Intent::Pin(partition) => Note::Pinned { partition, in_one_rack: value as usize },
                 Intent::Grow(topic) => Note::Growing(topic, true),
                 Intent::Rebalance => Note::Rebalancing(true),
-                Intent::Start(..) | Intent::Hide(..) => continue,
+                Intent::Start(..) | Intent::Doubt(..) | Intent::Hide(..) => continue,
             });
         }
     }

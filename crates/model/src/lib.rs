@@ -27,7 +27,7 @@ pub use leader_gaps::{LeaderGap, LeaderGaps};
 pub use offset::Offset;
 pub use offset_set::{OffsetSet, intersection};
 pub use producer::{
-    ProducerEpoch, ProducerId, ProducerIdentity, ProducerRange, Recreation, Sequence,
+    ProducerEpoch, ProducerId, ProducerIdentity, ProducerRange, Recreation, Sequence, Suspects,
     TransactionSerial,
 };
 pub use time::{Instant, Now, Timestamp};

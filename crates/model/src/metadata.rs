@@ -34,7 +34,7 @@ pub use controller::{Controller, ControllerState};
 pub use evidence::{
     CommitBound, Evidence, ForcedElection, OffsetSkip, SetAside, SeveredLog, Vouchers,
 };
-pub use intents::{Intent, Intents};
+pub use intents::{Intent, Intents, Sought};
 pub use mirror::{
     Concealed, Findings, Halt, HaltCause, Mirror, MirrorState, Origin, Selection, Source,
     SourceLogin, SourceTls, SourceTopicId,

@@ -187,3 +187,35 @@ impl TransactionSerial {
         Sequence(self.0).is_after(Sequence(other.0))
     }
 }
+
+/// The transactions of one producer id that some batches can belong to, if their marker is lost. A batch
+/// carries no serial number, so only the markers around it, and its coordinator, narrow them down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Suspects {
+    /// The serial number of the producer's last marker before the batches, or zero.
+    pub after: TransactionSerial,
+    /// `None` while nothing bounds them.
+    pub last: Option<TransactionSerial>,
+    /// The batches are known to have been committed.
+    pub has_committed: bool,
+}
+
+impl Suspects {
+    /// For a producer id that is out of use, and whose end nobody remembers.
+    pub const fn end_of_all_after(after: TransactionSerial) -> TransactionSerial {
+        after.plus(Sequence::MASK / 4)
+    }
+
+    pub fn contains(self, serial: TransactionSerial) -> bool {
+        serial.follows(self.after) && self.last.is_none_or(|last| !serial.follows(last))
+    }
+
+    pub fn is_empty(self) -> bool {
+        !self.contains(self.after.next())
+    }
+
+    /// The batches' transaction, if that is certain.
+    pub fn only(self) -> Option<TransactionSerial> {
+        self.last.filter(|&last| self.has_committed && last == self.after.next())
+    }
+}

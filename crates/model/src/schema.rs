@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hawser_format::{FeatureLevel, FeatureLevels, schema};
 
+use crate::Suspects;
 use crate::cluster_time::{AgeAdjustments, Interruption};
 use crate::compaction::CompactionMarks;
 use crate::epoch::{BrokerEpoch, LeaderEpoch, LogPosition, PartitionEpoch};
@@ -164,6 +165,10 @@ schema! {
         7 uncompacted: Vec<Offset> [since 5],
         8 serials: Vec<(Offset, crate::TransactionSerial)> [since 6],
         9 torn_elsewhere: Vec<TornTransaction> [since 6],
+        10 suspects: Vec<(TornTransaction, Suspects)> [since 6],
+    }
+    struct Suspects {
+        0 after: crate::TransactionSerial, 1 last: Option<crate::TransactionSerial>, 2 has_committed: bool,
     }
     struct TornTransaction { 0 producer: ProducerId, 1 offsets: Range<Offset> }
     struct Truncation { 0 at: Offset, 1 epoch: LeaderEpoch }

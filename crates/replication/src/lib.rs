@@ -26,7 +26,7 @@ pub use exchange::Exchange;
 pub use follower::Follower;
 use hawser_model::prefetch;
 pub use leader::{Laps, LateLap, Leader, Peer, Pending, TrialLap};
-pub use log::{Limits, Log, RetrySearch, is_given_up};
+pub use log::{Elsewhere, Limits, Log, RetrySearch, is_given_up};
 pub use prefetch::prefetch;
 pub use producer_state::{
     Finding, PRODUCER_MEMORY_BYTES, Producer, ProducerState, Transactions, Verdict, abort_marker_in,

@@ -36,6 +36,7 @@ use self::archiving::Lookups;
 pub use self::retry_search::RetrySearch;
 pub use self::tier::Tier;
 use self::torn::TornSearch;
+pub use self::torn_elsewhere::Elsewhere;
 use self::torn_elsewhere::TornElsewhere;
 pub use self::written_off::is_given_up;
 use crate::compaction::Compaction;

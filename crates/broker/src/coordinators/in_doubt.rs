@@ -21,7 +21,10 @@ use std::time::Duration;
 
 use hawser_coordinator::Reply;
 use hawser_model::metadata::{Partition, Topic};
-use hawser_model::{Instant, LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId};
+use hawser_model::{
+    Instant, LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Suspects,
+    TransactionSerial,
+};
 use hawser_protocol::batch;
 use hawser_protocol::peer::admin::{Doubt, DoubtReport, TransactionInDoubt};
 use hawser_protocol::peer::control::AskId;
@@ -68,7 +71,25 @@ struct Case {
 pub enum Finding {
     Unasked,
     Asked,
-    InDoubt { transactional_id: Option<Arc<str>>, decided: Option<batch::Outcome> },
+    InDoubt {
+        transactional_id: Option<Arc<str>>,
+        decided: Option<batch::Outcome>,
+        /// See [`Claim::Retired`].
+        last_commit: Option<TransactionSerial>,
+    },
+}
+
+/// The transactions after the marker `after` that batches can be of, by what their coordinator has said, if any has.
+pub fn suspects(
+    after: TransactionSerial,
+    decided: Option<batch::Outcome>,
+    last_commit: Option<TransactionSerial>,
+) -> Suspects {
+    let last = match decided {
+        Some(batch::Outcome::Abort) => after,
+        _ => last_commit.unwrap_or(Suspects::end_of_all_after(after)),
+    };
+    Suspects { after, last: Some(last), has_committed: decided == Some(batch::Outcome::Commit) }
 }
 
 /// Zero for a partition of `__transaction_state` that has lost nothing. Otherwise it differs for each
@@ -193,16 +214,23 @@ impl InDoubt {
             match claim {
                 Claim::Live => _ = self.cases.remove(&key),
                 Claim::Marking => _ = self.unanswered.insert(index),
-                Claim::Retired { transactional_id, outcome } => {
+                Claim::Retired { transactional_id, outcome, last_commit } => {
                     let transactional_id = Some(transactional_id);
-                    case.finding =
-                        Finding::InDoubt { transactional_id, decided: case.stored.or(outcome) };
+                    case.finding = Finding::InDoubt {
+                        transactional_id,
+                        decided: case.stored.or(outcome),
+                        last_commit,
+                    };
                 }
             }
         }
         if self.unanswered.is_empty() {
             for case in self.cases.values_mut().filter(|it| it.finding == Finding::Asked) {
-                case.finding = Finding::InDoubt { transactional_id: None, decided: case.stored };
+                case.finding = Finding::InDoubt {
+                    transactional_id: None,
+                    decided: case.stored,
+                    last_commit: None,
+                };
             }
             self.unmarked.finish();
             env.controller.request_heartbeat();
@@ -223,7 +251,6 @@ impl InDoubt {
     pub fn report(&self, view: &View, replicas: &Replicas) -> DoubtReport {
         let (mut report, mut bytes) = (DoubtReport::default(), 0);
         report.is_searching = self.unmarked.questions().next().is_some();
-        report.torn_elsewhere = replicas.take_torn_elsewhere();
         report.unmarked =
             self.unmarked.known().take(MOST_LISTED_BYTES / LISTED_BYTES).cloned().collect();
         let open = self.cases.iter().filter(|(key, it)| it.leading(replicas, key.1).is_some());
@@ -273,7 +300,7 @@ impl Case {
         replicas: &Replicas,
         (partition, producer_id): (PartitionId, ProducerId),
     ) -> Option<TransactionInDoubt> {
-        let Finding::InDoubt { transactional_id, decided } = &self.finding else { return None };
+        let Finding::InDoubt { transactional_id, decided, .. } = &self.finding else { return None };
         let Leading { leader, log, .. } = self.leading(replicas, producer_id)?;
         let epoch = log.producer(producer_id)?.epoch;
         Some(TransactionInDoubt {
@@ -287,6 +314,7 @@ impl Case {
                 false => Doubt::CoordinatorLoss(epoch),
             },
             decided: *decided,
+            among: None,
         })
     }
 

@@ -249,6 +249,7 @@ fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {
         compaction_goal: replica.log.compaction_goal_at_gaps(),
         serials: if_storable(replica.log.torn_serials()),
         markers_before: if_storable(replica.log.markers_before_unmarked()),
+        suspects: replica.log.suspects_of_lost_markers(),
     }
 }
 

@@ -55,6 +55,7 @@ pub enum Waiting {
     Transaction(Box<transactions::Transaction>),
     DeleteRecords(Box<admin::delete_records::DeleteRecords>),
     Admin(Box<admin::Forwarded>),
+    Aborts(Box<write_txn_markers::Aborts>),
     /// A response that is built, but not yet safe to send. See [`withdraw_if_unsafe`].
     Held(Box<Response>),
 }
@@ -111,7 +112,7 @@ impl Purgatory {
                 Metadata(_) | FindCoordinator(_) => &mut counts.metadata,
                 Member(_) | OffsetCommit(_) | OffsetFetch(_) | Transaction(_) | Listing(_)
                 | DeleteGroups(_) | Held(_) => &mut counts.coordinator,
-                DeleteRecords(_) | Admin(_) => &mut counts.admin,
+                DeleteRecords(_) | Admin(_) | Aborts(_) => &mut counts.admin,
             } += 1;
         }
         counts

@@ -9,7 +9,9 @@ use std::ops::Range;
 use hawser_model::metadata::{
     Cluster, Intent, Partition, Position, Record, Tiered, TornTransaction, WriteOff,
 };
-use hawser_model::{NodeId, Offset, PartitionId, ProducerId, TransactionSerial, intersection};
+use hawser_model::{
+    NodeId, Offset, PartitionId, ProducerId, Suspects, TransactionSerial, intersection,
+};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{DoubtReport, TransactionInDoubt, TransactionStatus};
@@ -66,9 +68,9 @@ impl DoubtReports {
     }
 }
 
-/// To hide such a transaction unasked might leave keys without a value, since it may have replaced theirs.
+/// Such a transaction may be whole, or to hide it unasked might leave keys without a value.
 pub fn add_torn_elsewhere(pending: &mut PendingImage, report: &DoubtReport) {
-    for (id, found) in &report.torn_elsewhere {
+    for (id, (found, serial)) in &report.torn_elsewhere {
         let is_new = |it: &Partition| {
             !it.written_off.iter().flat_map(|it| &it.torn_elsewhere).any(|it| it.meets(found))
         };
@@ -77,16 +79,37 @@ pub fn add_torn_elsewhere(pending: &mut PendingImage, report: &DoubtReport) {
             && cluster.partition(*id).is_some_and(is_new)
         {
             pending.revise(*id, |partition, _| {
-                let WriteOff { torn_elsewhere, in_doubt, hidden, .. } =
+                let WriteOff { torn_elsewhere, in_doubt, hidden, serials, .. } =
                     &mut **partition.written_off.get_or_insert_default();
                 torn_elsewhere.push(found.clone());
                 // It may have lost a batch here too.
-                if !in_doubt.iter().chain(&*hidden).any(|it| it.meets(found)) {
+                let covers = |it: &TornTransaction| {
+                    it.meets(found) && (serial.is_some() || it.offsets == found.offsets)
+                };
+                if !in_doubt.iter().chain(&*hidden).any(covers) {
                     in_doubt.push(found.clone());
+                    serials.extend(serial.map(|it| (found.offsets.start, it)));
                 }
             });
         }
     }
+}
+
+/// Keeps the other partitions from showing the transaction that an operator aborts in this one.
+pub fn doubt_elsewhere(
+    pending: &mut PendingImage,
+    id: PartitionId,
+    producer: ProducerId,
+    among: Suspects,
+) -> String {
+    let (intent, fate) = match among.only() {
+        Some(serial) => (Intent::Hide(producer, serial, id), "is hidden in its other partitions"),
+        None => (Intent::Doubt(producer, among, id), "may be any of several, which are in doubt"),
+    };
+    if !among.is_empty() && among.last.is_some() {
+        pending.record(Record::Intent(intent, Some(0)));
+    }
+    format!("the transaction of producer id {producer} {fate}")
 }
 
 /// Shows an ended transaction that is in doubt to `read_committed` consumers, or hides it.
@@ -94,15 +117,24 @@ pub fn decide_transaction(
     pending: &mut PendingImage,
     id: PartitionId,
     (producer, first_offset): (ProducerId, Offset),
-    outcome: batch::Outcome,
+    (outcome, told): (batch::Outcome, Option<Suspects>),
 ) -> Outcome<String> {
     let name = format!("producer id {producer} from offset {first_offset}");
     let is_meant =
         |it: &TornTransaction| (it.producer, it.offsets.start) == (producer, first_offset);
-    if !pending.partition(id).transactions_in_doubt().any(is_meant) {
+    let partition = pending.partition(id);
+    let Some(meant) = partition.transactions_in_doubt().find(|it| is_meant(it)) else {
         return reject(ErrorCode::InvalidTxnState, format!("no transaction of {name} is in doubt"));
-    }
+    };
     let is_hidden = outcome == batch::Outcome::Abort;
+    let stored = partition.written_off.as_ref().and_then(|it| it.suspects_for(meant));
+    if let Some(among) = stored.map(|it| told.unwrap_or(it)).filter(|_| is_hidden) {
+        if among.last.is_none() {
+            let text = format!("the coordinators have yet to tell which transaction {name} is");
+            return reject(ErrorCode::CoordinatorNotAvailable, text);
+        }
+        doubt_elsewhere(pending, id, producer, among);
+    }
     let is_storable = pending.cluster().brokers_store_everything();
     let mut serial = None;
     pending.revise(id, |partition, _| {
@@ -137,6 +169,7 @@ pub struct Tearing {
     /// See [`WriteOff::serials`].
     doubted_serials: Vec<(Offset, TransactionSerial)>,
     markers_before: Vec<(Offset, TransactionSerial)>,
+    suspects: Vec<(TornTransaction, Suspects)>,
     /// The first offsets of the `hidden`, if the feature level lets compaction take them for aborted.
     uncompacted: Vec<Offset>,
 }
@@ -170,7 +203,9 @@ impl Tearing {
         let is_storable = cluster.brokers_store_everything();
         let uncompacted =
             hidden.iter().filter(|_| is_storable).map(|it| it.offsets.start).collect();
-        let doubted = in_doubt.iter().filter(|_| cluster.feature_level() >= WriteOff::TEARS_LEVEL);
+        let keeps_serials = cluster.feature_level() >= WriteOff::TEARS_LEVEL;
+        let suspects = reported.suspects.iter().filter(|_| keeps_serials).cloned().collect();
+        let doubted = in_doubt.iter().filter(|_| keeps_serials);
         let doubted_serials = doubted
             .filter_map(|it| Some((it.offsets.start, *known.get(&it.offsets.start)?)))
             .collect();
@@ -181,6 +216,7 @@ impl Tearing {
             serials,
             doubted_serials,
             markers_before,
+            suspects,
             uncompacted,
         }
     }
@@ -216,7 +252,11 @@ impl Tearing {
         // The marker that a suspected transaction ends with may be only that of its later batches.
         for TornTransaction { producer, offsets } in &tearing.unmarked {
             let same = tearing.in_doubt.iter_mut().filter(|it| it.producer == *producer);
-            same.filter(|it| it.overlaps(offsets)).for_each(|it| it.offsets.start = offsets.end);
+            for it in same.filter(|it| it.overlaps(offsets)) {
+                let former = std::mem::replace(&mut it.offsets.start, offsets.end);
+                let own = tearing.doubted_serials.iter_mut().filter(|it| it.0 == former);
+                own.for_each(|it| it.0 = offsets.end);
+            }
         }
         tearing.in_doubt.retain(|it| !it.offsets.is_empty());
         tearing
@@ -259,6 +299,9 @@ impl Tearing {
             .iter()
             .filter_map(|it| Some((it.offsets.start, *known.get(&it.offsets.start)?)))
             .collect();
+        let suspects = earlier.suspects.into_iter().chain(self.suspects.iter().cloned());
+        let is_doubted = |of: &_| in_doubt.iter().chain(&unmarked).any(|it| it.meets(of));
+        let suspects = suspects.filter(|it| is_doubted(&it.0)).collect();
         let spared = BTreeSet::from_iter(earlier.uncompacted.iter().chain(&self.uncompacted));
         let starts = BTreeSet::from_iter(hidden.iter().map(|it| it.offsets.start));
         let uncompacted = starts.into_iter().filter(|it| spared.contains(it)).collect();
@@ -270,6 +313,7 @@ impl Tearing {
             markers_before,
             uncompacted,
             serials,
+            suspects,
             ..earlier
         }
     }

@@ -19,7 +19,7 @@ use super::controllers::{add_controller, remove_controller};
 use super::disks::Disks;
 use super::drain::{drain, known_places, remove_broker, remove_disk, undrain};
 use super::features::raise_feature_level;
-use super::in_doubt::decide_transaction;
+use super::in_doubt::{decide_transaction, doubt_elsewhere};
 use super::index::place;
 use super::leadership::{
     elect_preferred, is_preferred_keyless, is_preferred_slow, is_preferred_stranded,
@@ -128,9 +128,14 @@ impl Operator<'_> {
             Operation::ElectSurvivor(id) => {
                 elect_survivor(pending, progress, known(pending, id)?).map(remark)
             }
-            Operation::DecideTransaction { partition, producer, first_offset, outcome } => {
+            Operation::DecideTransaction { partition, producer, first_offset, outcome, among } => {
                 let id = known(pending, partition)?;
-                decide_transaction(pending, id, (producer, first_offset), outcome).map(remark)
+                decide_transaction(pending, id, (producer, first_offset), (outcome, among))
+                    .map(remark)
+            }
+            Operation::DoubtTransactions { partition, producer, among } => {
+                let id = known(pending, partition)?;
+                Ok(remark(doubt_elsewhere(pending, id, producer, among)))
             }
             Operation::Drain { broker, disk } => drain(pending, self.disks, &[(broker, disk)]),
             Operation::DrainBrokers(ref brokers) => {
@@ -254,6 +259,7 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
         Operation::Reassign { partition, .. }
         | Operation::MoveToDisk { partition, .. }
         | Operation::DecideTransaction { partition, .. }
+        | Operation::DoubtTransactions { partition, .. }
         | Operation::Cancel(partition)
         | Operation::ElectPreferred(partition)
         | Operation::ElectUnclean(partition)

@@ -404,6 +404,20 @@ impl State {
         only.map(|(_, outcome)| outcome).or_else(|| retired.outcomes.of(open))
     }
 
+    pub fn last_commit_for(&self, open: OpenTransaction) -> Option<TransactionSerial> {
+        if self.producer.id == open.producer {
+            // The transaction that is open now may yet commit.
+            let is_open = matches!(self.phase, Phase::Open { .. });
+            let ended = self.outcomes.last_commit_for(open).filter(|it| it.get() > 0 || !is_open);
+            return ended.or(Some(self.serial));
+        }
+        let retired = self.retired.iter().find(|it| it.id == open.producer)?;
+        match retired.last.filter(|(serial, _)| *serial == open.last_marker.next()) {
+            Some((serial, _)) => Some(serial),
+            None => retired.outcomes.last_commit_for(open),
+        }
+    }
+
     /// Aborts the open transaction. The producer has not been replaced, so it may claim the new
     /// epoch and go on.
     pub fn time_out(&mut self, context: &mut Context) {

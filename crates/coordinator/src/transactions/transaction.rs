@@ -134,6 +134,7 @@ impl Transaction {
             _ => Claim::Retired {
                 transactional_id: self.id.clone(),
                 outcome: self.state.decision_on(open),
+                last_commit: self.state.last_commit_for(open),
             },
         }
     }

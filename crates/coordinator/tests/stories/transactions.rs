@@ -237,7 +237,11 @@ fn a_retired_producer_id_is_claimed_for_as_long_as_its_marker_is_on_its_way() {
         let Some(Reply::Claims(claims)) = stage.reply(ticket) else { panic!("no answer") };
         claims[0].1.clone()
     };
-    let retired = Claim::Retired { transactional_id: TRUCK.into(), outcome: Some(Commit) };
+    let retired = Claim::Retired {
+        transactional_id: TRUCK.into(),
+        outcome: Some(Commit),
+        last_commit: Some(hawser_model::TransactionSerial::new(1)),
+    };
     stage.call(end(truck, Commit, Protocol::V1)).unwrap();
     assert_eq!(claim(&mut stage, both[1], false), Claim::Live);
 

@@ -102,20 +102,27 @@ fn ensure_complete(status: &Status, asked_at: Position) -> Result<()> {
 fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> {
     // A user without the right to decide is told so at once, and is not retried like a failover.
     target.ask(&Request::Operate { operations: Vec::new(), dry_run: true })?;
-    let (mut status, asked_at) = once_reported(target)?;
+    let (mut status, mut asked_at) = once_reported(target)?;
     let (mut decided, mut progress_at) = (Vec::<TransactionInDoubt>::new(), Instant::now());
-    // To hide a part of a committed transaction, the operator must name it.
-    let is_spared = |it: &TransactionInDoubt| {
-        choice.producer_id.is_none() && !choice.restored && it.decided == Some(Outcome::Commit)
-    };
-    let is_chosen = |it: &TransactionInDoubt| choice.has(it) && !is_spared(it);
+    let mut seen = None::<Vec<TransactionInDoubt>>;
     let mut spared;
     let ending = loop {
-        let is_listed = status.transactions.listed.iter().any(is_chosen);
+        let listed = std::mem::take(&mut status.transactions.listed);
         let known = match choice.producer_id {
             Some(id) => ask_leaders(target, ProducerId::new(id))?,
-            None => std::mem::take(&mut status.transactions.listed),
+            None => listed.clone(),
         };
+        let seen = &*seen.get_or_insert_with(|| [&known[..], &listed].concat());
+        // To hide a committed transaction, the operator must name it. An abort can put others in doubt,
+        // which he has yet to see.
+        let is_spared = |it: &TransactionInDoubt| {
+            let key = |it: &TransactionInDoubt| (it.partition, it.first_offset);
+            let is_named = choice.producer_id.is_some() && seen.iter().any(|of| key(of) == key(it));
+            let is_hiding = outcome == Outcome::Abort && it.decided == Some(Outcome::Commit);
+            is_hiding && !is_named && !choice.restored
+        };
+        let is_chosen = |it: &TransactionInDoubt| choice.has(it) && !is_spared(it);
+        let is_listed = listed.iter().any(is_chosen);
         let chosen = Vec::from_iter(known.iter().filter(|it| is_chosen(it)));
         spared = Vec::from_iter(known.iter().filter(|it| choice.has(it) && is_spared(it)).cloned());
         if let Some(aborted) = chosen.iter().find(|it| it.decided == Some(Outcome::Abort))
@@ -143,7 +150,7 @@ fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> 
             break Err(error.context("a transaction could not be decided"));
         }
         std::thread::sleep(ASK_AGAIN_AFTER);
-        status = target.status()?;
+        (status, asked_at) = once_reported(target)?;
     };
     let verb = if outcome == Outcome::Commit { "Committed" } else { "Aborted" };
     target.print(&decided, |decided| match decided.is_empty() {
@@ -153,8 +160,8 @@ fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> 
     ending?;
     ensure!(
         spared.is_empty(),
-        "these were committed in their other partitions, and so are left in doubt. Commit each, or \
-         abort it by its producer id, and run this command again:\n{}",
+        "these were committed, and so are left in doubt, though one may be a part of what was aborted. \
+         Commit each, or abort it by its producer id, and run this command again:\n{}",
         table(&spared)
     );
     ensure_complete(&status, asked_at)?;
@@ -259,7 +266,7 @@ pub fn advice(Status { transactions, .. }: &Status) -> String {
     }
     if !transactions.searching.is_empty() {
         text += &format!(
-            "\nBroker {} must hear from the transaction coordinators, to tell what a loss has left in doubt",
+            "\nBroker {} must hear from the transaction coordinators, or search its logs, to tell what a loss has left in doubt",
             show::list(&transactions.searching)
         );
     }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::LogStart;
-use crate::{DiskId, NodeId, PartitionId, ProducerId, TopicId, TransactionSerial};
+use crate::{DiskId, NodeId, PartitionId, ProducerId, Suspects, TopicId, TransactionSerial};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Intent {
@@ -17,9 +17,30 @@ pub enum Intent {
     Rebalance,
     /// The log is to start here, once half of the brokers have stored that.
     Start(PartitionId, LogStart),
+    /// An operator has aborted one of these transactions in that partition, which had lost its marker. So each
+    /// that has committed is in doubt in the others.
+    Doubt(ProducerId, Suspects, PartitionId),
     /// This transaction has lost a batch in that partition, and is to be hidden in its others too. For one that a
     /// mirror's source has torn, it is the default id, which no partition has.
     Hide(ProducerId, TransactionSerial, PartitionId),
+}
+
+/// The transactions of one producer that a partition must not show unasked.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sought {
+    pub torn: Vec<TransactionSerial>,
+    pub suspects: Vec<Suspects>,
+}
+
+impl Sought {
+    pub fn is_empty(&self) -> bool {
+        self.torn.is_empty() && self.suspects.is_empty()
+    }
+
+    pub fn has_any_after(&self, serial: TransactionSerial) -> bool {
+        self.torn.iter().any(|it| it.is_after(serial))
+            || self.suspects.iter().any(|it| it.last.is_none_or(|last| last.follows(serial)))
+    }
 }
 
 /// Those that are in force. The value is 0 unless the kind says otherwise.
@@ -44,22 +65,34 @@ impl Intents {
         self.starts_from(id).take_while(move |it| it.0 == id).map(|it| it.1)
     }
 
-    /// The producer's transactions that have lost a batch in another partition than this.
-    pub fn torn_elsewhere(
-        &self,
-        producer: ProducerId,
-        here: PartitionId,
-    ) -> Vec<TransactionSerial> {
-        // This kind sorts last, and nearly every fetch finds none.
-        if !matches!(self.0.last_key_value(), Some((Intent::Hide(..), _))) {
-            return Vec::new();
+    /// The producer's transactions that losses in other partitions than this have torn, or may have.
+    pub fn torn_elsewhere(&self, producer: ProducerId, here: PartitionId) -> Sought {
+        // These kinds sort last, and nearly every fetch finds none.
+        if !matches!(self.0.last_key_value(), Some((Intent::Doubt(..) | Intent::Hide(..), _))) {
+            return Sought::default();
         }
         let later = self.0.range(Intent::Hide(producer, Default::default(), Default::default())..);
         let own = later.map_while(|(intent, _)| match *intent {
             Intent::Hide(by, serial, torn_in) if by == producer => Some((serial, torn_in)),
             _ => None,
         });
-        own.filter(|it| it.1 != here).map(|it| it.0).collect()
+        let suspects = self.doubts_from(producer).take_while(|it| it.0 == producer);
+        Sought {
+            torn: own.filter(|it| it.1 != here).map(|it| it.0).collect(),
+            suspects: suspects.filter(|it| it.2 != here).map(|it| it.1).collect(),
+        }
+    }
+
+    /// Each [`Intent::Doubt`] of the producers from `first` on, in ascending order.
+    pub fn doubts_from(
+        &self,
+        first: ProducerId,
+    ) -> impl Iterator<Item = (ProducerId, Suspects, PartitionId)> {
+        let least = Suspects { after: Default::default(), last: None, has_committed: false };
+        self.0.range(Intent::Doubt(first, least, Default::default())..).map_while(|(intent, _)| {
+            let Intent::Doubt(producer, suspects, lost_in) = *intent else { return None };
+            Some((producer, suspects, lost_in))
+        })
     }
 
     /// Every transaction that is hidden since it has lost a batch, here or at a mirror's source.
@@ -98,6 +131,7 @@ hawser_format::schema! {
         3 Rebalance,
         4 Start(partition: PartitionId, start: LogStart),
         5 Hide(producer: ProducerId, serial: TransactionSerial, torn_in: PartitionId),
+        6 Doubt(producer: ProducerId, suspects: Suspects, lost_in: PartitionId) [since 6],
     }
     newtype Intents(BTreeMap<Intent, u32>)
 }

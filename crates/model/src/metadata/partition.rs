@@ -92,14 +92,21 @@ pub struct WriteOff {
     /// The serial numbers of those `in_doubt` whose markers have survived, by their first offsets. One that an
     /// operator aborts is hidden in its other partitions too.
     pub serials: Vec<(Offset, crate::TransactionSerial)>,
-    /// In a compacted topic, the transactions that were put in doubt because they have lost a batch in another
-    /// partition. They stay listed here once they are decided.
+    /// The transactions that were put in doubt because of a loss in another partition: those that may be one
+    /// which an operator has aborted there, and in a compacted topic those that surely are torn. They stay
+    /// listed here once they are decided.
     pub torn_elsewhere: Vec<TornTransaction>,
+    /// For those `in_doubt` or `unmarked` whose markers may be lost, which transactions they can be.
+    pub suspects: Vec<(TornTransaction, crate::Suspects)>,
 }
 
 impl WriteOff {
-    /// The feature level that has `serials` and `torn_elsewhere`.
+    /// The feature level that has `serials`, `torn_elsewhere` and `suspects`.
     pub const TEARS_LEVEL: crate::FeatureLevel = crate::FeatureLevel::new(6);
+
+    pub fn suspects_for(&self, doubted: &TornTransaction) -> Option<crate::Suspects> {
+        self.suspects.iter().find(|it| it.0.meets(doubted)).map(|it| it.1)
+    }
 
     /// The hidden transactions, if the topic was never compacted, and else those that stay hidden.
     pub fn hidden_if(&self, is_compacted: bool) -> impl Iterator<Item = &TornTransaction> {

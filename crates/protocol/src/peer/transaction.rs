@@ -96,7 +96,12 @@ pub enum Claim {
     /// earlier transaction, so the leader must ask again.
     Marking,
     /// The coordinator will not end the transaction. `outcome` is its decision, if that is known.
-    Retired { transactional_id: Arc<str>, outcome: Option<Outcome> },
+    Retired {
+        transactional_id: Arc<str>,
+        outcome: Option<Outcome>,
+        /// The latest committed transaction that it can be: zero if none, and `None` if that is unknown.
+        last_commit: Option<TransactionSerial>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -177,7 +182,11 @@ hawser_format::schema! {
         5 is_unmarked: bool [since 5, ignorable],
     }
     enum Claim {
-        0 Live, 1 Marking, 2 Retired { 0 transactional_id: Arc<str>, 1 outcome: Option<Outcome> },
+        0 Live, 1 Marking,
+        2 Retired {
+            0 transactional_id: Arc<str>, 1 outcome: Option<Outcome>,
+            2 last_commit: Option<TransactionSerial> [since 6, ignorable],
+        },
     }
     struct AddPartitions {
         0 transactional_id: Arc<str>, 1 producer: ProducerIdentity, 2 protocol: Protocol,

@@ -15,7 +15,8 @@ use std::ops::Range;
 
 use hawser_model::metadata::{TornTransaction, Unended};
 use hawser_model::{
-    Offset, OffsetSet, ProducerEpoch, ProducerId, Sequence, TransactionSerial, intersection,
+    Offset, OffsetSet, ProducerEpoch, ProducerId, Sequence, Suspects, TransactionSerial,
+    intersection,
 };
 use hawser_protocol::batch::{BatchHeader, Kind, Outcome, Stamp};
 use hawser_protocol::peer::control::MOST_REPORTED_GAPS;
@@ -43,6 +44,10 @@ pub(super) struct TornSearch {
     torn: Vec<TornTransaction>,
     serials: Vec<(Offset, TransactionSerial)>,
     in_doubt: Vec<TornTransaction>,
+    /// For the batches between two markers whose serial numbers leave room for a lost one.
+    suspects: Vec<(TornTransaction, Suspects)>,
+    /// The serial number of each producer's latest marker.
+    markers: BTreeMap<ProducerId, TransactionSerial>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -113,6 +118,23 @@ impl Log {
     /// Those of the torn and the suspected transactions, by their first offsets.
     pub fn torn_serials(&self) -> Vec<(Offset, TransactionSerial)> {
         self.torn_search.as_ref().map(|it| it.serials.clone()).unwrap_or_default()
+    }
+
+    /// See [`hawser_model::metadata::WriteOff::suspects`].
+    pub fn suspects_of_lost_markers(&self) -> Vec<(TornTransaction, Suspects)> {
+        let Some(search) = &self.torn_search else { return Vec::new() };
+        let unmarked = search.open.iter().filter(|(producer, it)| {
+            producer.may_be_issued_here() && search.new_unknown_end > it.offsets.start
+        });
+        let unmarked = unmarked.map(|(&producer, it)| {
+            let after = search.markers.get(&producer).copied().unwrap_or_default();
+            // The producer state has seen the marker, unless it is lost too.
+            let last = self.last_marker(producer).ok().flatten();
+            let last = last.filter(|it| it.follows(after) && !self.producer_state_is_lost());
+            let found = TornTransaction { producer, offsets: it.offsets.clone() };
+            (found, Suspects { after, last, has_committed: last.is_some() })
+        });
+        search.suspects.iter().cloned().chain(unmarked).collect()
     }
 
     /// See [`hawser_model::metadata::WriteOff::markers_before`].
@@ -194,6 +216,9 @@ impl TornSearch {
         }
         self.pass_over(header.base);
         self.next = header.end();
+        if let Some((by, serial)) = header.contents.producer.zip(header.serial()) {
+            self.note_serial(by.id, serial);
+        }
         match (header.contents.producer, header.contents.kind) {
             (Some(stamp), Kind::Transactional) if header.base < self.uploaded_end => {
                 let due = stamp.sequence.map(|it| (stamp.epoch, it.plus(header.contents.span)));
@@ -207,6 +232,18 @@ impl TornSearch {
                 self.apply_marker(header.end(), stamp.id, outcome, committed_serial(header))
             }
             _ => {}
+        }
+    }
+
+    fn note_serial(&mut self, producer: ProducerId, serial: TransactionSerial) {
+        let after = self.markers.insert(producer, serial).unwrap_or_default();
+        let last = Some(TransactionSerial::new(serial.get().saturating_sub(1)));
+        let suspects = Suspects { after, last, has_committed: false };
+        if let Some(Open { offsets, .. }) = self.open.get(&producer)
+            && self.new_unknown_end > offsets.start
+            && !suspects.is_empty()
+        {
+            self.suspects.push((TornTransaction { producer, offsets: offsets.clone() }, suspects));
         }
     }
 

@@ -1,7 +1,7 @@
-//! Finds the batches of the transactions that have lost a batch in another partition.
+//! Finds the batches of the transactions that have lost a batch in another partition, or may have.
 //!
 //! Only a transaction's marker has its serial number. So when a reader meets a batch of such a producer, the
-//! headers are read on to its next markers. Nothing is stored, and a log that nobody reads is not searched.
+//! headers are read on to its next markers. Nothing is stored.
 //!
 //! # Invariant
 //!
@@ -11,21 +11,37 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use hawser_model::metadata::{Sought, TornTransaction};
 use hawser_model::{Offset, OffsetSet, ProducerEpoch, ProducerId, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Kind, Outcome};
 use hawser_storage::Headers;
 
 use super::Log;
 
+/// A search lists this many of the first and of the last transactions for the operator each by itself, and all
+/// between them as one. The one that was aborted is seldom in the middle.
+const LISTED_AT_EACH_END: usize = 32;
+
+/// What a loss in another partition means for a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Elsewhere {
+    Whole,
+    Torn,
+    /// An operator is to decide.
+    InDoubt,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct TornElsewhere(BTreeMap<ProducerId, Search>);
 
 #[derive(Debug, Default)]
 struct Search {
-    torn: Vec<TransactionSerial>,
+    sought: Sought,
     /// The offsets at which the producer's batches have a verdict.
     judged: OffsetSet,
     hidden: OffsetSet,
+    /// Ascending. Each has its serial number, unless it covers several.
+    in_doubt: Vec<(Range<Offset>, Option<TransactionSerial>)>,
     /// What has been read since the producer's last marker, while a search is under way.
     unjudged: Option<Range<Offset>>,
     /// The offsets of the producer's batches there.
@@ -49,38 +65,58 @@ fn any_committed_serial(header: &BatchHeader) -> Option<TransactionSerial> {
 }
 
 impl Log {
-    /// The offsets of the transaction of the producer's batch at this offset, if that is one of its `torn` ones.
-    /// `None` until it has been searched for.
+    /// The verdict on the producer's batch at this offset. `None` until it has been searched for.
     pub fn torn_elsewhere_at(
         &self,
-        producer: ProducerId,
-        torn: &[TransactionSerial],
+        (producer, sought): (ProducerId, &Sought),
         offset: Offset,
-    ) -> Option<Option<Range<Offset>>> {
+        is_compacted: bool,
+    ) -> Option<Elsewhere> {
         let search = self.torn_elsewhere.as_ref()?.0.get(&producer)?;
-        (search.torn == torn && search.judged.contains(offset))
-            .then(|| search.hidden.ranges().iter().find(|it| it.contains(&offset)).cloned())
+        let is_current = search.is_for(sought, is_compacted);
+        (is_current && search.judged.contains(offset)).then(|| match () {
+            _ if search.hidden.contains(offset) => Elsewhere::Torn,
+            _ if search.in_doubt.iter().any(|it| it.0.contains(&offset)) => Elsewhere::InDoubt,
+            _ => Elsewhere::Whole,
+        })
     }
 
-    /// Begins a search at this batch, unless one is under way. In a compacted topic it begins at the first
-    /// batch without a verdict, since an operator is to decide on the whole of a transaction.
+    /// What the searches that have ended leave to the operator, as far as `listed` does not cover it.
+    pub fn in_doubt_from_elsewhere(
+        &self,
+        listed: &[TornTransaction],
+    ) -> Vec<(TornTransaction, Option<TransactionSerial>)> {
+        let (searches, mut found) = (self.torn_elsewhere.iter().flat_map(|it| &it.0), Vec::new());
+        for (&producer, search) in searches.filter(|it| it.1.unjudged.is_none()) {
+            for (offsets, serial) in &search.in_doubt {
+                let mut rest = OffsetSet::from_iter([offsets.clone()]);
+                let own = listed.iter().filter(|it| it.producer == producer);
+                own.for_each(|it| rest.remove(it.offsets.clone()));
+                let rest = rest.into_ranges().into_iter();
+                found.extend(rest.map(|offsets| (TornTransaction { producer, offsets }, *serial)));
+            }
+        }
+        found
+    }
+
+    /// Begins a search at this batch, unless one is under way. If an operator may have to decide, it begins at
+    /// the first batch without a verdict, so that it finds the whole of each transaction.
     pub fn seek_torn_elsewhere(
         &mut self,
-        producer: ProducerId,
-        torn: Vec<TransactionSerial>,
+        (producer, sought): (ProducerId, Sought),
         mut offset: Offset,
         is_compacted: bool,
     ) {
         let (earliest, given_up) =
             (self.earliest(), is_compacted.then(|| self.given_up().to_vec()));
         let search = self.torn_elsewhere.get_or_insert_default().0.entry(producer).or_default();
-        if search.torn != torn {
-            *search = Search { torn, ..Search::default() };
+        if !search.is_for(&sought, is_compacted) {
+            *search = Search { sought, ..Search::default() };
         }
         search.given_up = given_up;
-        if is_compacted {
+        if is_compacted || !search.sought.suspects.is_empty() {
             let judged = search.judged.ranges().iter().find(|it| it.contains(&earliest));
-            offset = judged.map_or(earliest, |it| it.end).min(offset);
+            offset = judged.map_or(earliest, |it| it.end).min(offset.max(earliest));
         }
         if !search.judged.contains(offset) && search.unjudged.is_none() {
             search.open = None;
@@ -138,6 +174,26 @@ impl Log {
 }
 
 impl Search {
+    fn is_for(&self, sought: &Sought, is_compacted: bool) -> bool {
+        self.sought == *sought && self.given_up.is_some() == is_compacted
+    }
+
+    /// In a compacted topic, to hide a transaction unasked might leave keys without a value.
+    fn judge(&mut self, batches: Range<Offset>, serial: TransactionSerial) {
+        let is_torn = self.sought.torn.contains(&serial);
+        if is_torn && self.given_up.is_none() {
+            self.hidden.add(batches);
+        } else if is_torn || self.sought.suspects.iter().any(|it| it.contains(serial)) {
+            let place = self.in_doubt.partition_point(|it| it.0.start < batches.start);
+            self.in_doubt.insert(place, (batches, Some(serial)));
+            if self.in_doubt.len() > 2 * LISTED_AT_EACH_END + 1 {
+                let (next, _) = self.in_doubt.remove(LISTED_AT_EACH_END + 1);
+                let middle = &mut self.in_doubt[LISTED_AT_EACH_END];
+                *middle = (middle.0.start..middle.0.end.max(next.end), None);
+            }
+        }
+    }
+
     /// Moves on to `end`, past offsets that have no header.
     fn pass_over(&mut self, end: Offset) {
         if let Some(unjudged) = self.unjudged.as_mut().filter(|it| it.end < end) {
@@ -163,12 +219,10 @@ impl Search {
             return self.open.get_or_insert(header.base..header.base).end = header.end();
         };
         let mut ended = std::mem::replace(unjudged, header.end()..header.end());
-        if let Some(batches) = self.open.take()
-            && any_committed_serial(header).is_some_and(|it| self.torn.contains(&it))
-        {
-            self.hidden.add(batches);
+        if let Some((batches, serial)) = self.open.take().zip(any_committed_serial(header)) {
+            self.judge(batches, serial);
         }
-        if !self.torn.iter().any(|it| it.is_after(serial)) {
+        if !self.sought.has_any_after(serial) {
             ended.end = Offset::MAX;
         }
         self.judged.add(ended);

@@ -2,7 +2,7 @@
 //! the log. One that may be whole is left to the operator.
 //! Here the partition keeps its leader; `last_replica` has those that lose it.
 
-mod doubted;
+pub mod doubted;
 
 use std::collections::BTreeSet;
 
@@ -421,7 +421,7 @@ fn tear_a_transfer(sim: &mut Sim, truck: &mut Truck, credits: PartitionId) -> [u
 }
 
 /// A consumer gets nothing at first, while the log is searched from its offset on.
-fn fetch_until_served(sim: &mut Sim, id: PartitionId, offset: u64) -> u64 {
+pub fn fetch_until_served(sim: &mut Sim, id: PartitionId, offset: u64) -> u64 {
     let want = Want { offset: Offset::new(offset), leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
     let request = requests::fetch(&[(&sim.target(id), want)], millis(100)).with_isolation_level(1);
     let served = (0..5).find_map(|_| {

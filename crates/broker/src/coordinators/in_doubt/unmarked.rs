@@ -1,13 +1,14 @@
 //! The outcomes of the transactions whose markers were lost together with the producer state. Those are
-//! listed in the metadata, and their partitions' leaders ask the coordinators how they ended.
+//! listed in the metadata, and their partitions' leaders ask the coordinators how they ended, and which they can be.
 
 use std::collections::BTreeMap;
 
 use hawser_model::{Offset, PartitionId, ProducerId};
+use hawser_protocol::batch::Outcome;
 use hawser_protocol::peer::admin::{Doubt, TransactionInDoubt};
 use hawser_protocol::peer::transaction::{Claim, OpenTransaction};
 
-use super::MOST_ASKED;
+use super::{MOST_ASKED, suspects};
 use crate::view::View;
 
 /// By their first offsets. Each has its question until every coordinator has answered that.
@@ -20,7 +21,7 @@ fn listed_in(view: &View, id: PartitionId) -> impl Iterator<Item = TransactionIn
     let found = view.cluster.topic(id.topic).zip(view.cluster.partition(id)).into_iter();
     let ended =
         found.flat_map(move |(topic, it)| TransactionInDoubt::ended_in(&topic.name, id, it));
-    ended.filter(|it| it.cause == Doubt::Unmarked)
+    ended.filter(|it| it.cause == Doubt::Unmarked || it.among.is_some_and(|it| it.last.is_none()))
 }
 
 impl Unmarked {
@@ -64,21 +65,32 @@ impl Unmarked {
     }
 
     pub fn take_claim(&mut self, question: OpenTransaction, claim: Claim) {
-        let Claim::Retired { transactional_id, outcome } = claim else { return };
+        let Claim::Retired { transactional_id, outcome, last_commit } = claim else { return };
         let all = (question.partition, question.producer, Offset::ZERO)
             ..=(question.partition, question.producer, Offset::MAX);
         for (_, (it, _)) in self.0.range_mut(all).filter(|(_, it)| it.1 == Some(question)) {
-            (it.transactional_id, it.decided) = (Some(transactional_id.to_string()), outcome);
+            it.transactional_id = Some(transactional_id.to_string());
+            it.decided = it.decided.or(outcome);
+            it.among = it.among.map(|known| match known.last {
+                Some(_) if outcome != Some(Outcome::Abort) => known,
+                _ => suspects(known.after, outcome, last_commit),
+            });
         }
     }
 
     /// Every coordinator has answered.
     pub fn finish(&mut self) {
-        self.0.values_mut().filter(|it| it.1.is_some()).take(MOST_ASKED).for_each(|it| it.1 = None);
+        for (it, question) in self.0.values_mut().filter(|it| it.1.is_some()).take(MOST_ASKED) {
+            *question = None;
+            if let Some(unclaimed) = it.among.as_mut().filter(|it| it.last.is_none()) {
+                *unclaimed = suspects(unclaimed.after, None, None);
+            }
+        }
     }
 
     pub fn known(&self) -> impl Iterator<Item = &TransactionInDoubt> {
-        self.0.values().map(|it| &it.0).filter(|it| it.decided.is_some())
+        let is_told = |it: &&TransactionInDoubt| it.decided.is_some() || it.among.is_some();
+        self.0.values().map(|it| &it.0).filter(is_told)
     }
 
     pub fn with_outcome(&self, ended: TransactionInDoubt) -> TransactionInDoubt {

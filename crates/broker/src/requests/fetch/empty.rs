@@ -10,7 +10,7 @@
 use hawser_model::metadata::{TornTransaction, WriteOff};
 use hawser_model::{Offset, ProducerId};
 use hawser_protocol::batch::{Batch, BatchHeader, Kind, up_to_bytes};
-use hawser_replication::is_given_up;
+use hawser_replication::{Elsewhere, is_given_up};
 
 use super::look::Records;
 use super::session::EmptyBatches;
@@ -80,21 +80,21 @@ fn is_hidden(cx: &Context, records: &Records, Batch { header, .. }: &Batch) -> b
     })
 }
 
-/// `None` until the log has been searched, which this asks for. The consumer then fetches again. In a compacted topic,
-/// what is found is put in doubt, and that is `None` too until an operator has decided.
+/// `None` until the log has been searched, which this asks for. The consumer then fetches again. What
+/// is put in doubt is `None` too, until an operator has decided.
 fn is_torn_elsewhere(
     cx: &Context,
     records: &Records,
     Batch { header, .. }: &Batch,
 ) -> Option<bool> {
     let Some(by) = shunned_producer(records, header) else { return Some(false) };
-    let torn = cx.view.cluster.intents().torn_elsewhere(by, records.partition);
+    let sought = cx.view.cluster.intents().torn_elsewhere(by, records.partition);
     let cluster = &cx.view.cluster;
     let can_doubt = || {
         cluster.feature_level() >= WriteOff::TEARS_LEVEL
             && cluster.topic(records.partition.topic).is_some_and(|it| !it.is_internal())
     };
-    if torn.is_empty() || !can_hide(cx, records) && !can_doubt() {
+    if sought.is_empty() || !can_hide(cx, records) && !can_doubt() {
         return Some(false);
     }
     let log = cx.replicas().log(records.replica_id)?;
@@ -102,20 +102,20 @@ fn is_torn_elsewhere(
     if log.open_since(by).is_some_and(|first| first <= header.base) {
         return Some(false);
     }
-    let Some(verdict) = log.torn_elsewhere_at(by, &torn, header.base) else {
-        cx.replicas().note_unjudged(records.replica_id, by, header.base);
-        return None;
-    };
-    let Some(offsets) = verdict.clone().filter(|_| !can_hide(cx, records)) else {
-        return Some(verdict.is_some());
-    };
-    let (found, partition) =
-        (TornTransaction { producer: by, offsets }, cluster.partition(records.partition)?);
-    if !partition.written_off.iter().flat_map(|it| &it.torn_elsewhere).any(|it| it.meets(&found)) {
-        cx.replicas().note_torn_elsewhere((records.partition, found));
-        return None;
+    let partition = cluster.partition(records.partition)?;
+    let is_own = |it: &TornTransaction| it.producer == by && it.offsets.contains(&header.base);
+    let mut listed = partition.written_off.iter().flat_map(|it| &it.torn_elsewhere);
+    match log.torn_elsewhere_at((by, &sought), header.base, !can_hide(cx, records)) {
+        Some(Elsewhere::Whole) => Some(false),
+        Some(Elsewhere::Torn) => Some(true),
+        Some(Elsewhere::InDoubt) if listed.any(is_own) => {
+            (!partition.transactions_in_doubt().any(is_own)).then_some(false)
+        }
+        Some(Elsewhere::InDoubt) | None => {
+            cx.replicas().note_unjudged(records.replica_id, by, header.base);
+            None
+        }
     }
-    (!partition.transactions_in_doubt().any(|it| it.meets(&found))).then_some(false)
 }
 
 /// The producer of a batch that this consumer must not see if its transaction is torn.

@@ -197,7 +197,9 @@ impl EventText {
             Operation::ElectUnclean(_)
             | Operation::ElectUncleanWith { .. }
             | Operation::ElectSurvivor(_) => (Severity::Failure, "hold an unclean election for"),
-            Operation::DecideTransaction { .. } => (Severity::Warning, "decide a transaction in"),
+            Operation::DecideTransaction { .. } | Operation::DoubtTransactions { .. } => {
+                (Severity::Warning, "decide a transaction in")
+            }
             Operation::Drain { .. } | Operation::DrainBrokers(_) => (Severity::Routine, "drain"),
             Operation::Undrain { .. } => (Severity::Routine, "stop draining"),
             Operation::AddController(..) => (Severity::Routine, "add"),

@@ -190,6 +190,24 @@ impl Outcomes {
     }
 
     pub fn of(&self, open: OpenTransaction) -> Option<Outcome> {
+        let mut possible = self.candidates(open)?.into_iter().map(|it| it.1);
+        let first = possible.next()??;
+        possible.all(|it| it == Some(first)).then_some(first)
+    }
+
+    /// See [`hawser_protocol::peer::transaction::Claim::Retired`].
+    pub fn last_commit_for(&self, open: OpenTransaction) -> Option<TransactionSerial> {
+        let commits = self.candidates(open)?.into_iter().filter(|it| it.1 != Some(Abort));
+        let later = |one: TransactionSerial, other| if one.follows(other) { one } else { other };
+        Some(commits.map(|it| it.0).fold(TransactionSerial::default(), later))
+    }
+
+    /// The last of each run of transactions that the open batches can belong to, with its outcome unless
+    /// it is mixed. `None` if some may be lost.
+    fn candidates(
+        &self,
+        open: OpenTransaction,
+    ) -> Option<Vec<(TransactionSerial, Option<Outcome>)>> {
         let is_later = |serial: TransactionSerial| serial.follows(open.last_marker);
         let (block, bit) = place_of(open.partition);
         let runs = self.runs.iter().filter(|it| it.block == block && it.members & bit != 0);
@@ -198,17 +216,16 @@ impl Outcomes {
         if let Some((serial, outcome)) = own
             && serial == open.last_marker.next()
         {
-            return Some(outcome);
+            return Some(vec![(serial, Some(outcome))]);
         }
         if own.is_none() && self.is_cut_short {
             return None;
         }
-        let forgotten = [(self.forgotten_commit, Commit), (self.forgotten_abort, Abort)];
-        let mut possible = (runs.take(if own.is_some() { 1 } else { usize::MAX }))
-            .map(|it| (it.mixed & bit == 0).then_some(it.last.1))
-            .chain(forgotten.into_iter().filter(|it| is_later(it.0)).map(|it| Some(it.1)));
-        let first = possible.next()??;
-        possible.all(|it| it == Some(first)).then_some(first)
+        let forgotten =
+            [(self.forgotten_commit, Some(Commit)), (self.forgotten_abort, Some(Abort))];
+        let kept = (runs.take(if own.is_some() { 1 } else { usize::MAX }))
+            .map(|it| (it.last.0, (it.mixed & bit == 0).then_some(it.last.1)));
+        Some(kept.chain(forgotten.into_iter().filter(|it| is_later(it.0))).collect())
     }
 }
 
@@ -289,6 +306,7 @@ mod tests {
                         let open = OpenTransaction { partition, producer, last_marker, spans_loss: true, is_next, is_unmarked: false };
                         let may_be_unknown = is_pushed_out || !is_next || later + 1 >= SPARED_RUNS;
                         prop_assert!(outcomes.of(open).map_or(may_be_unknown, |it| it == outcome));
+                        prop_assert!(outcome == Abort || outcomes.last_commit_for(open) >= Some(serial));
                     }
                     last_marker = serial;
                 }

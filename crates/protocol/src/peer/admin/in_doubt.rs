@@ -1,7 +1,9 @@
 //! The transactions that a loss has left for an operator to decide.
 
 use hawser_model::metadata::{Partition, Position, TornTransaction};
-use hawser_model::{NodeId, Offset, PartitionId, ProducerEpoch, ProducerId};
+use hawser_model::{
+    NodeId, Offset, PartitionId, ProducerEpoch, ProducerId, Suspects, TransactionSerial,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Operation;
@@ -38,6 +40,9 @@ pub struct TransactionInDoubt {
     pub cause: Doubt,
     /// What its coordinator has decided, and so how it ends in its other partitions, if that is known.
     pub decided: Option<Outcome>,
+    /// If it has ended, and its marker may be lost: which of its producer's transactions it can be.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub among: Option<Suspects>,
 }
 
 /// Why a transaction is in doubt. One that is open comes with its producer epoch.
@@ -59,10 +64,11 @@ pub struct DoubtReport {
     pub in_doubt: u32,
     pub listed: Vec<TransactionInDoubt>,
     pub is_searching: bool,
-    /// The unmarked ones whose outcomes a coordinator has told.
+    /// The ended ones about which the coordinators have answered.
     pub unmarked: Vec<TransactionInDoubt>,
-    /// Those for [`hawser_model::metadata::WriteOff::torn_elsewhere`] that readers have met since the last report.
-    pub torn_elsewhere: Vec<(PartitionId, TornTransaction)>,
+    /// Those for [`hawser_model::metadata::WriteOff::torn_elsewhere`] that the metadata lacks. Each has its
+    /// serial number, unless it covers several.
+    pub torn_elsewhere: Vec<(PartitionId, (TornTransaction, Option<TransactionSerial>))>,
 }
 
 impl TransactionStatus {
@@ -90,6 +96,7 @@ impl TransactionInDoubt {
             transactional_id: None,
             cause,
             decided: (cause == Doubt::MayBeTorn).then_some(Outcome::Commit),
+            among: partition.written_off.as_ref().and_then(|all| all.suspects_for(it)),
         })
     }
 
@@ -111,8 +118,8 @@ impl TransactionInDoubt {
 
     /// The operation that decides it if it is not open.
     pub fn operation(&self, outcome: Outcome) -> Operation {
-        let Self { partition, producer_id: producer, first_offset, .. } = *self;
-        Operation::DecideTransaction { partition, producer, first_offset, outcome }
+        let Self { partition, producer_id: producer, first_offset, among, .. } = *self;
+        Operation::DecideTransaction { partition, producer, first_offset, outcome, among }
     }
 }
 
@@ -124,6 +131,7 @@ hawser_format::schema! {
     struct TransactionInDoubt {
         0 topic: String, 1 partition: PartitionId, 2 first_offset: Offset, 3 producer_id: ProducerId,
         4 transactional_id: Option<String>, 5 cause: Doubt, 6 decided: Option<Outcome>,
+        7 among: Option<Suspects> [since 6, ignorable],
     }
     enum Doubt {
         0 PartitionLoss(epoch: ProducerEpoch), 1 CoordinatorLoss(epoch: ProducerEpoch), 2 MayBeTorn,
@@ -132,6 +140,6 @@ hawser_format::schema! {
     struct DoubtReport {
         0 in_doubt: u32, 1 listed: Vec<TransactionInDoubt>, 2 is_searching: bool,
         3 unmarked: Vec<TransactionInDoubt> [since 5, ignorable],
-        4 torn_elsewhere: Vec<(PartitionId, TornTransaction)> [since 6, ignorable],
+        4 torn_elsewhere: Vec<(PartitionId, (TornTransaction, Option<TransactionSerial>))> [since 6, ignorable],
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use hawser_model::metadata::{Address, MoveReason, Uploaded};
-use hawser_model::{DiskId, NodeId, Offset, PartitionId, ProducerId, TopicId};
+use hawser_model::{DiskId, NodeId, Offset, PartitionId, ProducerId, Suspects, TopicId};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Outcome;
@@ -44,6 +44,15 @@ pub enum Operation {
         producer: ProducerId,
         first_offset: Offset,
         outcome: Outcome,
+        /// See [`super::TransactionInDoubt::among`].
+        among: Option<Suspects>,
+    },
+    /// Goes ahead of the abort of an open transaction in doubt, which is one of these, so that its other
+    /// partitions do not go on showing it.
+    DoubtTransactions {
+        partition: PartitionId,
+        producer: ProducerId,
+        among: Suspects,
     },
     /// Moves everything off a broker, or one of its disks, and places nothing more there.
     Drain {
@@ -179,7 +188,9 @@ hawser_format::schema! {
         16 Resume(resume: Resume),
         50 DecideTransaction {
             0 partition: PartitionId, 1 producer: ProducerId, 2 first_offset: Offset, 3 outcome: Outcome,
+            4 among: Option<Suspects> [since 6, ignorable],
         },
+        80 DoubtTransactions { 0 partition: PartitionId, 1 producer: ProducerId, 2 among: Suspects } [since 6],
         54 ElectUncleanWith { 0 partition: PartitionId, 1 later: Box<Uploaded> } [since 5],
         71 SetReplicationFactor { 0 topic: TopicId, 1 factor: u16 } [since 6],
         72 DrainBrokers(brokers: BTreeSet<NodeId>) [since 6],

@@ -96,6 +96,8 @@ pub struct Torn {
     pub markers_before: Vec<(Offset, TransactionSerial)>,
     /// While the replica has gaps: the furthest goal of compaction that it knows.
     pub compaction_goal: Offset,
+    /// See [`hawser_model::metadata::WriteOff::suspects`].
+    pub suspects: Vec<(TornTransaction, hawser_model::Suspects)>,
 }
 
 /// Whether a replica knows its producers and the outcomes of their transactions.
@@ -201,6 +203,7 @@ hawser_format::schema! {
         3 serials: Vec<(Offset, TransactionSerial)> [since 5, ignorable],
         4 markers_before: Vec<(Offset, TransactionSerial)> [since 5, ignorable],
         5 compaction_goal: Offset [since 5, ignorable],
+        6 suspects: Vec<(TornTransaction, hawser_model::Suspects)> [since 6, ignorable],
     }
     struct SeveredTail { 0 position: LogPosition, 1 gaps: Vec<Range<Offset>> }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 1 unmarked: Vec<TornTransaction> } }

@@ -1,10 +1,12 @@
 //! The loss is in a partition that the transaction writes to.
 
-use hawser_protocol::peer::admin::Doubt;
+use hawser_protocol::peer::control::FromBroker;
 
 use super::*;
 use crate::groups::fetch_offset;
 use crate::late_requests::lead_elsewhere;
+use crate::torn_transactions::doubted::is_served;
+use crate::torn_transactions::fetch_until_served;
 
 /// The partition keeps a transaction's record, and loses its marker.
 fn lose_marker(sim: &mut Sim, story: &mut Story, lost: Outcome) {
@@ -234,4 +236,57 @@ fn the_outcome_is_told_whatever_the_producer_did_before_and_after() {
             assert_eq!(told, [Some(lost)], "{protocol:?}, {sequel:?}");
         }
     }
+}
+
+/// A committed transfer keeps its debit, and loses its marker where it has its credit. `earlier` transactions
+/// have written only a debit. Returns the debits' partition, and their offsets.
+fn lose_a_transfers_marker(protocol: Protocol, earlier: usize) -> (Sim, PartitionId, Vec<u64>) {
+    let (mut sim, mut story) = story_on(SPARED, HARMED, protocol);
+    let debits = sim.create_partition(SPARED);
+    for _ in 0..earlier {
+        story.write_to(&mut sim, debits).and_then(|()| story.end(&mut sim, Commit)).unwrap();
+    }
+    story.write_to(&mut sim, debits).unwrap();
+    lose_marker(&mut sim, &mut story, Commit);
+    story.write_to(&mut sim, debits).and_then(|()| story.end(&mut sim, Commit)).unwrap();
+    sim.clear_all();
+    (sim, debits, story.truth.keys().filter(|it| it.0 == debits).map(|it| it.1).collect())
+}
+
+#[test]
+fn an_abort_hides_a_transaction_in_its_other_partitions_though_its_marker_is_lost() {
+    for protocol in PROTOCOLS {
+        let (mut sim, id, debits) = lose_a_transfers_marker(protocol, 0);
+
+        assert_eq!(sim.decide_transactions(|_| Abort).len(), 1);
+
+        assert!(fetch_until_served(&mut sim, id, debits[0]) > debits[0], "its debit shows");
+        assert_eq!(fetch_until_served(&mut sim, id, debits[1]), debits[1]);
+    }
+}
+
+#[test]
+fn if_it_can_be_one_of_several_those_are_in_doubt() {
+    for protocol in PROTOCOLS {
+        let (mut sim, id, debits) = lose_a_transfers_marker(protocol, 2);
+        let credit = sim.transactions_in_doubt().remove(0);
+
+        sim.decide_transaction(&credit, Abort).unwrap();
+
+        let listed = sim.transactions_in_doubt();
+        assert!(!is_served(&mut sim, id, debits[2]), "its debit shows");
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| it.first_offset.get())), debits[..3]);
+    }
+}
+
+#[test]
+fn it_stays_in_doubt_until_the_controller_has_stored_that() {
+    let (mut sim, ..) = lose_a_transfers_marker(Protocol::V2, 0);
+    let credit = sim.transactions_in_doubt().remove(0);
+    sim.lose(|it| matches!(it.message, Some(Message::ToController(FromBroker::Ask { .. }))));
+
+    assert_eq!(sim.decide_transaction(&credit, Abort), Err(ErrorCode::RequestTimedOut));
+
+    sim.clear_all();
+    assert_eq!(sim.transactions_in_doubt(), [credit]);
 }

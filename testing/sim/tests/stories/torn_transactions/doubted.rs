@@ -3,7 +3,7 @@
 use super::*;
 
 /// Whether a consumer that asks for a while is sent any batch at this offset or beyond.
-fn is_served(sim: &mut Sim, id: PartitionId, offset: u64) -> bool {
+pub fn is_served(sim: &mut Sim, id: PartitionId, offset: u64) -> bool {
     let want = Want { offset: Offset::new(offset), leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
     let request = requests::fetch(&[(&sim.target(id), want)], millis(100)).with_isolation_level(1);
     (0..10).any(|_| {
@@ -77,4 +77,80 @@ fn a_transaction_in_doubt_that_the_operator_aborts_is_hidden_in_its_other_partit
 
     sim.run_for(seconds(1));
     assert!(fetch_until_served(&mut sim, debits, debit) > debit, "its debit shows");
+}
+
+/// Transactions that write a debit, of which the `torn`th also writes a credit, whose marker is then given
+/// up with its header. Returns the debits.
+fn lose_a_credits_marker(
+    count: usize,
+    torn: usize,
+    configs: &[(&'static str, &'static str)],
+) -> (Sim, Truck, Vec<u64>) {
+    let (mut sim, mut truck) = truck_with(Protocol::V2, configs);
+    let (debits, credits) = (truck.scans, sim.create_partition([A, B, C]));
+    let mut write = |sim: &mut Sim, partitions: &[PartitionId]| {
+        let offsets = Vec::from_iter(partitions.iter().map(|&id| {
+            (truck.scans, truck.sequence) = (id, Sequence::ZERO);
+            truck.write(sim, &format!("{:?}", sim.now())).unwrap()
+        }));
+        truck.end(sim, Commit).unwrap();
+        sim.run_for(millis(50));
+        offsets[0]
+    };
+    let both = [debits, credits];
+    let written = (0..count).map(|it| write(&mut sim, &both[..if it == torn { 2 } else { 1 }]));
+    let written = Vec::from_iter(written);
+    write(&mut sim, &[credits]);
+    give_up_at(&mut sim, &truck, 1, LOST_HEADER);
+    truck.scans = debits;
+    (sim, truck, written)
+}
+
+#[test]
+fn the_abort_of_a_transaction_whose_marker_is_lost_puts_all_that_it_can_be_in_doubt() {
+    for configs in [&[][..], &[("cleanup.policy", "compact")]] {
+        let (mut sim, truck, debits) = lose_a_credits_marker(3, 1, configs);
+        let [credit] = &sim.transactions_in_doubt()[..] else { panic!("not one is in doubt") };
+
+        sim.decide_transaction(credit, Abort).unwrap();
+
+        let listed = sim.transactions_in_doubt();
+        assert!(!is_served(&mut sim, truck.scans, debits[1]), "its debit shows");
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| it.first_offset.get())), debits);
+        sim.decide_transactions(
+            |it| if it.first_offset.get() == debits[1] { Abort } else { Commit },
+        );
+        let check = |sim: &mut Sim| {
+            assert!(fetch_until_served(sim, truck.scans, debits[1]) > debits[1]);
+            assert_shows(sim, &truck, &[debits[0], debits[2]]);
+        };
+        check(&mut sim);
+        lead_elsewhere(&mut sim, truck.scans, check);
+        assert_eq!(sim.transactions_in_doubt(), []);
+    }
+}
+
+#[test]
+fn its_commit_puts_no_other_in_doubt() {
+    let (mut sim, truck, debits) = lose_a_credits_marker(3, 1, &[]);
+
+    assert_eq!(sim.decide_transactions(|_| Commit).len(), 1);
+
+    assert_shows(&mut sim, &truck, &debits);
+}
+
+#[test]
+fn the_list_stays_short_however_many_it_can_be() {
+    let (mut sim, truck, debits) = lose_a_credits_marker(200, 199, &[]);
+    let credit = sim.transactions_in_doubt().remove(0);
+    sim.decide_transaction(&credit, Abort).unwrap();
+
+    let decided =
+        sim.decide_transactions(
+            |it| if it.first_offset.get() == debits[199] { Abort } else { Commit },
+        );
+
+    assert_eq!(decided.len(), 65);
+    fetch_until_served(&mut sim, truck.scans, 0);
+    assert_shows(&mut sim, &truck, &debits[..199]);
 }
