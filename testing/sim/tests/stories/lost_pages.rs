@@ -177,11 +177,11 @@ fn a_new_producers_first_batch_is_told_from_that_one_by_its_timestamp() {
     assert!(final_answer(&mut sim, &newcomer).is_ok());
 }
 
-// A known bug: journal/bugs/first-batch-without-a-trace-is-stored-again.md
 #[test]
-#[should_panic(expected = "committed where sequence 1 was due")]
 fn a_producers_very_first_batch_is_stored_once_although_the_log_is_empty_too() {
     let (mut sim, first) = lose_index_and_pages(|it| it);
     delete_before(&mut sim, first.partition, 601);
     assert!(!final_answer(&mut sim, &first).is_ok_and(|it| it > 0), "the retry is stored again");
+    let newcomer = sim.sender(first.partition).pack_dated("newcomer", sim.true_wall_time().get());
+    assert!(final_answer(&mut sim, &newcomer).is_ok());
 }

@@ -66,13 +66,15 @@ pub fn decide(
     let mut renamed = (id != stamp.id).then(|| batch.clone());
     renamed.iter_mut().for_each(|it| rename(it, id));
     let judged @ (_, known_as) = (renamed.as_ref().unwrap_or(batch), Stamp { id, ..stamp });
-    let verdict = match look_up((log, &cx.view.clock), named, judged, finding, (search, searches))?
-    {
-        // Other records of another user say nothing about this one's sequence.
-        Continue(Verdict::SequenceUsed) if id != stamp.id && id.has_family() => Verdict::OutOfOrder,
-        Continue(verdict) => verdict,
-        Break(found) => return Ok((replica_id, Break(found))),
-    };
+    let verdict =
+        match look_up((leading, &cx.view.clock), named, judged, finding, (search, searches))? {
+            // Other records of another user say nothing about this one's sequence.
+            Continue(Verdict::SequenceUsed) if id != stamp.id && id.has_family() => {
+                Verdict::OutOfOrder
+            }
+            Continue(verdict) => verdict,
+            Break(found) => return Ok((replica_id, Break(found))),
+        };
 
     let now = cx.view.now();
     let mut facts = Facts {

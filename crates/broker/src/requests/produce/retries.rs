@@ -19,6 +19,7 @@ use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 use super::origin::Origin;
 use super::searches::Searches;
 use crate::clock::Clock;
+use crate::replicas::Leading;
 use crate::requests::context::Context;
 use crate::view::Named;
 
@@ -35,13 +36,13 @@ pub enum Found {
 /// Goes on from what memory has shown, until the batch is found or known not to be in the log. `search`
 /// is what an earlier call returned, and has been given the headers that it needed.
 pub fn look_up(
-    (log, clock): (&Log, &Clock),
+    (leading, clock): (Leading, &Clock),
     named: Named,
     (batch, stamp): (&Submitted, Stamp),
     finding: Finding,
     (mut search, unfinished): (Option<Box<RetrySearch>>, &mut Searches),
 ) -> Result<ControlFlow<Found, Verdict>, ErrorCode> {
-    let has_waited = search.is_some();
+    let (log, has_waited) = (leading.log, search.is_some());
     // The finding may have come to rest on another of the producer's logins meanwhile.
     search.take_if(|it| it.stamp() != stamp);
     // Another request may have read on while this one waited for its turn.
@@ -72,7 +73,7 @@ pub fn look_up(
             if let Some(range) = own.advance(log) {
                 return Ok(Break(Found::UnreadHeaders { range, search: own, may_be_new: true }));
             }
-            let verdict = judge_by_log((log, clock), named, batch, &own)?;
+            let verdict = judge_by_log((leading, clock), named, batch, &own)?;
             search = Some(own);
             (verdict, None)
         }
@@ -165,7 +166,7 @@ pub fn must_read_time(cx: &Context, origin: &Origin, replica_id: ReplicaId, base
 
 /// Settles a [`Finding::StateLost`], by a search that is over.
 fn judge_by_log(
-    (log, clock): (&Log, &Clock),
+    (Leading { log, hosted, .. }, clock): (Leading, &Clock),
     Named { topic, partition, .. }: Named,
     batch: &Submitted,
     search: &RetrySearch,
@@ -175,10 +176,14 @@ fn judge_by_log(
     let is_compacted = topic.settings.cleanup.compact;
     let is_whole = log.earliest() == Offset::ZERO && !is_compacted;
     // If a new producer's first batch were refused too, the partition would never take one again. But one whose
-    // timestamps are older than all that is left may have been here before.
+    // timestamps are older than all that is left may have been here before. If nothing is left, it was here
+    // before the loss, which this leader's election has followed.
+    let now = clock.cluster_now();
+    let elected_on =
+        now.wall.plus_millis(-((now.instant - hosted.leading_since).as_millis() as i64));
     let may_be_new = (log.is_index_lost(stamp.id) && stamp.epoch == ProducerEpoch::default())
-        && Some(batch.contents.max_timestamp)
-            > search.earliest_append().map(|it| clock.cluster_now().date_of(it));
+        && batch.contents.max_timestamp
+            > search.earliest_append().map_or(elected_on, |it| now.date_of(it));
     let verdict = match search.judge() {
         // No retry crosses a marker, and a producer is archived only after its transaction's marker.
         // Its coordinator has vouched for its epoch.
