@@ -36,7 +36,8 @@ It now names those *suspects* in the metadata: all after the partition's last su
 - If that leaves one, and it is known to have committed, it is hidden everywhere. That is so for a producer whose every transaction writes there, and which wrote no more.
 - Otherwise each leader searches its log, and the committed suspects are put in doubt. An abort of one hides it everywhere, and the operator commits the rest. A reader never waits for that search to be safe: it meets no suspect's batch without a verdict.
 - An open transaction is aborted by WriteTxnMarkers, also from Kafka's tool. Its leader appends the marker only once the controller has stored the suspects, so a crash between the two leaves it in doubt.
-- The same holds where only the coordinator has lost the decision, since its markers may have reached some partitions.
+- If the outcome is unknown, only `hawser transaction abort PRODUCER_ID` does all this. At first every abort did. But after a coordinator's loss nearly every open transaction has suspects, since a producer's last commit looks like a half-delivered one.
+  The runbook's closing `abort --in-doubt` would then have left a degraded cluster and waiting readers, where it is the operator's word that the rest has not committed.
 
 | rejected by argument | why |
 |---|---|
@@ -54,9 +55,10 @@ A mirror's copy hides only those that the operator aborts one by one, and shows 
 |---|---|
 | Readers that were past it before the loss | No cure is possible. The transaction was whole when they read it |
 | All that it wrote in the partition is lost with the headers | No cure is possible. The same disks would result had another producer written those offsets |
+| Its outcome is unknown, and it is aborted by `--in-doubt` or Kafka's tool | The operator has said that it did not commit. If it did, its other partitions show it |
 | A mirror shows a part until it has heard of the loss, which takes up to 5 s and waits while it is paused | No cure is possible. It copies each partition by itself, so it may have shown the debit before the credit was copied, and before the loss |
 
 **Tests.** `a_torn_transaction_is_hidden_in_its_other_partitions_too`. `a_torn_transaction_is_hidden_in_a_compacted_topic_too`, `compaction_removes_a_hidden_transaction_on_every_replica_and_keeps_the_earlier_value`, and `a_torn_transaction_that_may_have_replaced_earlier_values_is_left_to_the_operator`.
 `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` now demands the earlier value, where it took the torn one. `a_torn_transaction_is_in_doubt_in_another_partition_that_is_compacted`, `a_transaction_in_doubt_that_the_operator_aborts_is_hidden_in_its_other_partitions_too`.
 For a lost marker: `an_abort_hides_a_transaction_in_its_other_partitions_though_its_marker_is_lost`, `if_it_can_be_one_of_several_those_are_in_doubt`, `it_stays_in_doubt_until_the_controller_has_stored_that`,
-`the_abort_of_a_transaction_whose_marker_is_lost_puts_all_that_it_can_be_in_doubt` and `the_list_stays_short_however_many_it_can_be` fail without the fix. `its_commit_puts_no_other_in_doubt` is their control.
+`the_abort_of_a_transaction_whose_marker_is_lost_puts_all_that_it_can_be_in_doubt` and `the_list_stays_short_however_many_it_can_be` fail without the fix. `its_commit_puts_no_other_in_doubt` is their control, and `aborting_one_of_unknown_outcome_by_its_id_puts_in_doubt_the_commits_that_it_can_be` runs the command.

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_coordinator::Reply;
-use hawser_model::metadata::{Partition, Topic};
+use hawser_model::metadata::{Partition, Topic, WriteOff};
 use hawser_model::{
     Instant, LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Suspects,
     TransactionSerial,
@@ -43,7 +43,7 @@ const ASK_INTERVAL: Duration = Duration::from_millis(250);
 const MOST_ASKED: usize = 10_000;
 /// A heartbeat lists no further transaction once those before it take about this much.
 const MOST_LISTED_BYTES: usize = 32 << 10;
-const LISTED_BYTES: usize = 48;
+const LISTED_BYTES: usize = 56;
 
 #[derive(Default)]
 pub struct InDoubt {
@@ -300,9 +300,13 @@ impl Case {
         replicas: &Replicas,
         (partition, producer_id): (PartitionId, ProducerId),
     ) -> Option<TransactionInDoubt> {
-        let Finding::InDoubt { transactional_id, decided, .. } = &self.finding else { return None };
+        let Finding::InDoubt { transactional_id, decided, last_commit } = &self.finding else {
+            return None;
+        };
         let Leading { leader, log, .. } = self.leading(replicas, producer_id)?;
-        let epoch = log.producer(producer_id)?.epoch;
+        let known = log.producer(producer_id)?;
+        let (epoch, after) = (known.epoch, known.last_marker().unwrap_or_default());
+        let is_stored = view.cluster.feature_level() >= WriteOff::TEARS_LEVEL;
         Some(TransactionInDoubt {
             topic: view.cluster.topic(partition.topic)?.name.clone(),
             partition,
@@ -314,7 +318,7 @@ impl Case {
                 false => Doubt::CoordinatorLoss(epoch),
             },
             decided: *decided,
-            among: None,
+            among: is_stored.then(|| suspects(after, *decided, *last_commit)),
         })
     }
 

@@ -5,7 +5,7 @@
 //!
 //! # Invariant
 //!
-//! One in doubt that may have committed elsewhere is aborted only once the metadata keeps it from being shown there.
+//! One in doubt that has committed elsewhere is aborted only once the metadata keeps it from being shown there.
 
 use std::time::Duration;
 
@@ -165,7 +165,10 @@ fn plan(
         Some(Finding::InDoubt { decided, last_commit, .. }) => {
             let among = suspects(serial, decided, last_commit);
             let is_stored = cx.view.cluster.feature_level() >= WriteOff::TEARS_LEVEL;
-            if outcome == Outcome::Abort && is_stored && !among.is_empty() {
+            if (outcome, among.has_committed) == (Outcome::Abort, true)
+                && is_stored
+                && !among.is_empty()
+            {
                 let (partition, producer) = (named.id, producer.id);
                 first = Some(Operation::DoubtTransactions { partition, producer, among });
             }

@@ -138,7 +138,10 @@ fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> 
         }
         let (mut brokers, mut failure) = (Brokers::of(target)?, None);
         for transaction in chosen {
-            match decide(target, &mut brokers, transaction, outcome) {
+            let is_named_abort = choice.producer_id.is_some() && outcome == Outcome::Abort;
+            let doubting = transaction.doubting().filter(|_| is_named_abort);
+            let doubted = doubting.map_or(Ok(()), |it| target.operate(it, false).map(drop));
+            match doubted.and_then(|()| decide(target, &mut brokers, transaction, outcome)) {
                 Ok(()) => {
                     decided.push(transaction.clone());
                     progress_at = Instant::now();
@@ -160,8 +163,8 @@ fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> 
     ending?;
     ensure!(
         spared.is_empty(),
-        "these were committed, and so are left in doubt, though one may be a part of what was aborted. \
-         Commit each, or abort it by its producer id, and run this command again:\n{}",
+        "these were committed in their other partitions, and so are left in doubt. One may belong with \
+         what has just been aborted. Commit each, or abort it by its producer id, and run this command again:\n{}",
         table(&spared)
     );
     ensure_complete(&status, asked_at)?;

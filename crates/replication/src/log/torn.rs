@@ -237,11 +237,10 @@ impl TornSearch {
 
     fn note_serial(&mut self, producer: ProducerId, serial: TransactionSerial) {
         let after = self.markers.insert(producer, serial).unwrap_or_default();
-        let last = Some(TransactionSerial::new(serial.get().saturating_sub(1)));
-        let suspects = Suspects { after, last, has_committed: false };
+        let suspects = Suspects { after, last: Some(serial), has_committed: false };
         if let Some(Open { offsets, .. }) = self.open.get(&producer)
             && self.new_unknown_end > offsets.start
-            && !suspects.is_empty()
+            && serial.follows(after.next())
         {
             self.suspects.push((TornTransaction { producer, offsets: offsets.clone() }, suspects));
         }

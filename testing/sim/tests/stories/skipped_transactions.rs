@@ -11,7 +11,6 @@ use hawser_model::metadata::Topic;
 use hawser_model::{Offset, Sequence};
 use hawser_protocol::batch::Kind;
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
-use hawser_protocol::peer::admin::Doubt;
 use hawser_protocol::peer::transaction::Message::FindOwners;
 use hawser_protocol::peer::transaction::{self, Protocol};
 
@@ -239,18 +238,12 @@ impl Story {
         sim.clear_all();
         sim.run_for(seconds(45));
         let undecided = self.undecided(sim);
-        let has_aborted_blindly = std::cell::Cell::new(false);
-        let mut decided = sim.decide_transactions(|it| {
+        let decided = sim.decide_transactions(|it| {
             let first = (it.partition, it.first_offset.get());
-            // The abort of one whose outcome is unknown puts in doubt the committed ones that it can be.
-            let is_suspect = it.cause == Doubt::MayBeTorn && has_aborted_blindly.get();
-            assert!(undecided.contains(&first) || is_suspect, "{it:?} has ended");
-            has_aborted_blindly
-                .update(|had| had || (it.decided, self.truth[&first]) == (None, Abort));
+            assert!(undecided.contains(&first), "{it:?} has ended");
             assert!(it.decided.is_none_or(|said| said == self.truth[&first]), "{it:?} misleads");
             self.truth[&first]
         });
-        decided.retain(|it| undecided.contains(&(it.partition, it.first_offset.get())));
         self.restart(sim);
         assert!(decided.iter().all(|it| it.producer_id != self.truck.identity.id), "not retired");
         self.transact(sim, Commit).unwrap();

@@ -8,7 +8,7 @@ use hawser_protocol::kafka::messages::EndTxnRequest;
 use serde_json::Value;
 
 use super::*;
-use crate::client::open_a_transaction;
+use crate::client::{open_a_transaction, open_a_transaction_in, write_in_a_transaction};
 
 #[test]
 fn an_operator_with_the_right_decides_the_transactions_that_their_coordinator_has_lost()
@@ -102,6 +102,35 @@ fn aborting_all_that_is_in_doubt_leaves_what_was_committed_elsewhere() -> Result
     assert!(refusal.contains("were committed in their other partitions"), "{refusal}");
     say(&format!("transaction commit {producer}"))?;
     assert_eq!(say("consume scans --until end")?, "credit\n");
+    locked.finish()
+}
+
+#[test]
+fn aborting_one_of_unknown_outcome_by_its_id_puts_in_doubt_the_commits_that_it_can_be() -> Result<()>
+{
+    let shape = crate::one_broker().disks(2).set("broker.coordinator.partitions", 1);
+    let mut locked = Locked::with_truck(shape)?;
+    run(&mut locked.hawser("admin", "topic create debits --partitions 1"))?;
+    let (mut admin, id) = (locked.log_in("admin")?, StrBytes::from("bank"));
+    let producer = open_a_transaction_in(&mut admin, (&id, "debits"), "debit")?;
+    let commit = EndTxnRequest::default().with_transactional_id(id.clone().into());
+    admin.call(&commit.with_producer_id(producer.to_wire().into()).with_committed(true), 3)?;
+    write_in_a_transaction(&mut admin, (id, producer), "scans", "credit")?;
+    for (topic, disk) in [("scans", 0), ("debits", 0), ("__transaction_state", 1)] {
+        run(&mut locked.hawser("admin", &format!("move {topic} 0 --broker 1 --disk disk-{disk}")))?;
+    }
+    locked.cluster.kill(1)?;
+    locked.cluster.wipe_disk(1, 1)?;
+    locked.cluster.restart(1)?;
+    let say = |words: &str| run(&mut locked.hawser("admin", words));
+    crate::shell::elect_unclean(say, "__transaction_state 0")?;
+    retry_for(PATIENCE, || say("transaction list"))?;
+
+    let refusal = say(&format!("transaction abort {producer}")).unwrap_err().to_string();
+
+    assert!(refusal.contains("left in doubt") && refusal.contains("debits-0"), "{refusal}");
+    say(&format!("transaction abort {producer}"))?;
+    assert_eq!(say("consume debits --until end")?, "");
     locked.finish()
 }
 

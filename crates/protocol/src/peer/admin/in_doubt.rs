@@ -40,7 +40,7 @@ pub struct TransactionInDoubt {
     pub cause: Doubt,
     /// What its coordinator has decided, and so how it ends in its other partitions, if that is known.
     pub decided: Option<Outcome>,
-    /// If it has ended, and its marker may be lost: which of its producer's transactions it can be.
+    /// If its marker or its decision may be lost: which of its producer's transactions it can be.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub among: Option<Suspects>,
 }
@@ -116,9 +116,22 @@ impl TransactionInDoubt {
         Some(WriteTxnMarkersRequest::default().with_markers(vec![marker]))
     }
 
+    /// What must go ahead of its abort if its outcome is unknown, and no other partition is to show a part of it.
+    pub fn doubting(&self) -> Option<Operation> {
+        let Self { partition, producer_id: producer, among, decided, .. } = *self;
+        let among = among.filter(|it| decided.is_none() && it.last.is_some() && !it.is_empty())?;
+        Some(Operation::DoubtTransactions { partition, producer, among })
+    }
+
     /// The operation that decides it if it is not open.
     pub fn operation(&self, outcome: Outcome) -> Operation {
         let Self { partition, producer_id: producer, first_offset, among, .. } = *self;
+        // Unless it is known to have committed, an abort is the operator's word that it has not.
+        let is_shown_elsewhere = self.decided == Some(Outcome::Commit);
+        let among = among.map(|it| match it.last {
+            Some(_) if !is_shown_elsewhere => Suspects { last: Some(it.after), ..it },
+            _ => it,
+        });
         Operation::DecideTransaction { partition, producer, first_offset, outcome, among }
     }
 }

@@ -190,10 +190,10 @@ hawser_format::schema! {
             0 partition: PartitionId, 1 producer: ProducerId, 2 first_offset: Offset, 3 outcome: Outcome,
             4 among: Option<Suspects> [since 6, ignorable],
         },
-        80 DoubtTransactions { 0 partition: PartitionId, 1 producer: ProducerId, 2 among: Suspects } [since 6],
         54 ElectUncleanWith { 0 partition: PartitionId, 1 later: Box<Uploaded> } [since 5],
         71 SetReplicationFactor { 0 topic: TopicId, 1 factor: u16 } [since 6],
         72 DrainBrokers(brokers: BTreeSet<NodeId>) [since 6],
+        80 DoubtTransactions { 0 partition: PartitionId, 1 producer: ProducerId, 2 among: Suspects } [since 6],
     }
     struct Resume { 0 without: BTreeSet<NodeId>, 1 empty_disks: bool, 2 restored: bool, 3 in_sync: bool [optional] }
     fixed Place { broker: NodeId, disk: DiskId }

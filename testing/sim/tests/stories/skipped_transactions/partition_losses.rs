@@ -1,5 +1,6 @@
 //! The loss is in a partition that the transaction writes to.
 
+use hawser_protocol::peer::admin::Doubt;
 use hawser_protocol::peer::control::FromBroker;
 
 use super::*;
