@@ -32,11 +32,31 @@ Now that is `broker/late*`, `requests/doubts.rs`, `overtaking.rs` and `late_call
 A client that times out has left its connection silent. So a connection is marked for good once it has gone 2 s without a request. The mark must last, since a proxy can deliver two held requests together.
 
 Java and franz-go repeat a refused request unseen. So on a marked connection their deletions, and their overtaken changes of the metadata, are refused. That keeps their DeleteGroups, DeleteRecords and DeleteTopics out once those have timed out.
+So do sarama's from version 1.62 on, and KafkaJS's DeleteRecords, which it repeats after an error. The others would show the refusal.
 It costs a reconnection, even if nothing was late: 150 to 200 ms for Java, and 230 to 340 ms for franz-go. One change of a config took franz-go 3.6 s, which we did not trace.
+
+## Closing ahead
+
+A refusal closes the connection, and shows an error. But aiokafka and librdkafka notice a closure while they are idle, and reconnect unseen. So a connection on which their next change would be refused is closed when that becomes so.
+This admits nothing that was refused before: a late copy dies with its connection, and a request that crosses the closure gets the old error.
+
+| when | what is closed |
+|---|---|
+| aiokafka has changed a topic's configs | At every other broker, the connections with its user and client id that have neither produced nor fetched. The answer waits for those brokers' pongs, for 0.5 s at most |
+| A librdkafka client that is no member commits an offset | The connection that last committed it, if that has the same user and client id, and has only ever rewound |
+
+| [without a fault](results/admin_loops.py), on a busy machine | before | now |
+|---|---|---|
+| aiokafka lowers and restores a retention, back to back: errors | 24 of 40 | 0 of 40, at a median of 6 ms against 3 |
+| the same, 0.1 s apart | 25 of 40 | 0 of 40 |
+| librdkafka 2.16 rewinds its own `assign` reader: errors | 27 of 40 | 0 of 40, at up to 0.1 s for the reader's commit |
+| the same with 2.17, for a minute | 12 of 21 | 0 of 12. Either way its reader soon waits 10 s to reconnect after each rewind |
+
+sarama and kafka-python are not helped, since we did not find that they notice a closure before they next write. Closing a connection right behind its own answer was dropped on paper: the client's next request would race the closure.
 
 ## Measured
 
-One run each, on a busy machine, with three brokers. The loops have no fault. The second column is a development build that spared unmarked connections, which [we took out](#tried-and-taken-out). So these requests are refused again, as in the first column.
+One run each, on a busy machine, with three brokers. The loops have no fault. The second column is a development build that spared unmarked connections, which [we took out](#tried-and-taken-out). So these requests are refused again, unless their connections are closed ahead.
 
 | | `b40d1411` | `f5533546` | Kafka 4.4, one broker |
 |---|---|---|---|
@@ -64,11 +84,9 @@ Each timely request has a late twin with the same bytes, on a connection with th
 
 | timely | its late twin | we | expected failure |
 |---|---|---|---|
-| An aiokafka, sarama or kafka-python client lowers, restores and lowers a retention, the last time at another broker | That last request came first, timed out, and was repeated and then reversed | refuse | `a_client_lowers_and_restores_a_retention_at_any_broker` |
-| A librdkafka admin client rewinds a reader with its client id | A reader's first commit, behind its successor's | refuse | `librdkafkas_admin_client_rewinds_a_reader_that_assigns_itself` |
+| A sarama or kafka-python client lowers, restores and lowers a retention, the last time at another broker | That last request came first, timed out, and was repeated and then reversed | refuse | `a_client_lowers_and_restores_a_retention_at_any_broker` |
+| A librdkafka admin client's first rewind, on an old connection, of a reader with its client id | A reader's first commit, behind its successor's | refuse | `librdkafkas_admin_client_rewinds_a_reader_that_assigns_itself` |
 | A reader commits after its group's deletion | That commit came first, and brings the offset back | refuse | `a_reader_keeps_its_connection_after_its_groups_deletion` |
 | kafka-python 2 commits at a coordinator that has returned, after it has repeated an EndTxn at another | A further try of that EndTxn | refuse | `kafka_python_2_commits_although_two_transactions_have_spanned_a_move` |
 | A fixture re-creates its topic, writes, and purges it on an old connection | The purge was meant for the deleted topic | take | `a_deletion_of_all_records_that_librdkafka_has_given_up_spares_a_new_topic` |
 | A fixture deletes a group after its readers have committed | The deletion was given up before they began | take | `a_groups_deletion_that_librdkafka_has_given_up_spares_later_offsets` |
-
-Closing a client's other connections when it changes a retention would remove the first twin, but only for aiokafka, which notices a closure while it is idle. It needs a round to every broker before the answer, and was not built.

@@ -1,16 +1,18 @@
 # A long-lived admin client can have to repeat a change
 
-Status: open
+Status: not fixed
 
-Open in part. Found by two testers of the clients. Nothing is lost, and the repeat is taken. Kafka takes the first try.
+Fixed in part. Each case that is left has [a late twin](../late-requests-and-plain-use.md#what-no-rule-cures). Found by two testers of the clients. Nothing is lost, and the repeat is taken. Kafka takes the first try.
 
 **How it shows.** The connection is closed, which Java and franz-go meet with a repeat. librdkafka and aiokafka raise an error, and so do the others for some requests. It takes one of these:
 
-- The request [would undo](../one-rule-for-late-requests.md#the-rule) what another connection has done since its own was opened. That can be the same client's: aiokafka, sarama and kafka-python send a config to any broker, and are refused if they lower a retention that they have set at another.
-  librdkafka's admin client is refused a rewind of a reader that assigns itself. [Sparing both in a busy loop let late requests through](../late-requests-and-plain-use.md#tried-and-taken-out).
+- The request [would undo](../one-rule-for-late-requests.md#the-rule) what another connection has done since its own was opened. That can be the same client's: sarama and kafka-python send a config to any broker, and are refused if they lower a retention that they have set at another.
+  librdkafka's admin client is refused its first rewind of a reader that assigns itself, if its connection is older than the reader's last commit.
 - It is a deletion or an overtaken change, and comes within 4 s of a pause, or as the first request within 130 s of a cut.
 
 **Fixed: a client that works alone.** Each broker named itself as the controller, so a lone librdkafka admin client failed 52 of 150 deletions. Now all name the same.
+
+**Fixed: aiokafka's lowered retention, and librdkafka's further rewinds.** Their connections are [closed ahead](../late-requests-and-plain-use.md#closing-ahead), so the request comes on a new one.
 
 **Fixed: a change after a lowered retention.** A lone kafka-python client was disconnected in 5 of 40 changes, each time on the connection that had just lowered the retention.
 Such a request names its config twice, so the controller took it for its own twin and forgot its author. Each subject is now noted once.

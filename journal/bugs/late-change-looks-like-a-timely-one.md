@@ -11,7 +11,7 @@ Fixed where the request undoes another connection's change. A late `retention.ms
 **What is left.** A request that is only probed can pass behind a proxy that keeps its connection open, or if its client keeps the connection through a cut of under 11 s.
 [Each such case has a twin](../one-rule-for-late-requests.md#what-is-left-and-why-no-rule-cures-it) that a refusal would fail every time:
 
-- the deletion of a topic, a group or records that nobody has repeated, unless it comes from Java or franz-go on a connection that has [been idle](../late-requests-and-plain-use.md#a-connection-that-has-idled);
+- the deletion of a topic, a group or records that nobody has repeated, unless its client repeats it unseen, and its connection has [been idle](../late-requests-and-plain-use.md#a-connection-that-has-idled);
 - a connection's first request, if the proxy connects late and no ApiVersions came before it, and any request over HTTP;
 - a change that the same client id has reversed at another broker, unless it lowers a retention or comes from Java or franz-go;
 - an operator's rewind, or a first commit or idempotent first batch for a re-created topic;

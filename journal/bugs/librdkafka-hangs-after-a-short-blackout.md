@@ -1,24 +1,35 @@
-# librdkafka hangs in a transaction after a short blackout
+# librdkafka hung in a transaction after a short blackout
 
-Status: not fixed
+Status: fixed, other
 
-A fault of the client, which torture took for one of the cluster. Found by torture.
+A fault of the client, which the broker now ends within 3 s. Found by torture.
 
-**How it showed.** `passwords_and_rights_hold_through_an_empty_broker_and_a_blackout` failed once. The cluster was whole 1.3 s after the blackout, but librdkafka 2.16.1 stayed in `send_offsets_to_transaction` for the two minutes
-that the test waited. With 16 such producers, one blackout hung 11.
+**How it showed.** The cluster was whole 1.3 s after a blackout, but librdkafka 2.16.1 stayed in `send_offsets_to_transaction` for the two minutes that the test waited.
+A later tester's read-process-write clients stood still for 56 to 67 s, and then failed since their transactions had timed out. One blackout of a second hung 12 of 12 producers on their defaults for all the 75 s that we waited.
 
-**Cause.** The client's debug log shows that it destroys its handles of all brokers as soon as it can reach none, to start again from the bootstrap list. It still remembers one of them as the group's coordinator, and waits for that one to connect
-(its issues 5456 and 5511). This is [the hang that Hawser avoids](dead-broker-leaves-metadata-at-once.md) when one broker is down, but here no answer of a broker sets it off.
+**Cause.** The client destroys its handles of all brokers as soon as it can reach none, to start again from the bootstrap list. It still remembers one of them as the group's coordinator, and waits for that one to connect, past any timeout
+(its issues 5456 and 5511). By its source (`rdkafka_coord.c`), it looks for the coordinator again only when one of its connections opens or closes. So the stall lasts until the next fault, and its length says nothing about the cluster.
 
-Against Kafka 4.4, two seconds of refused connections hung all 8 producers that had the defaults, and none of 8 with `metadata.recovery.strategy=none`. Killing and restarting Kafka hung none.
-Hawser is probably more exposed because it is back before the client has forgotten the coordinator.
+Against Kafka 4.4, two seconds of refused connections hung all 8 producers that had the defaults. Killing and restarting Kafka hung none.
 
-**Fix.** Torture's transactional producer has that setting, and [compatibility.md](../../docs/compatibility.md) recommends it. The worker still abandons no call, so a hang that a Metadata answer causes still fails the run.
-Its other producers keep the default, and its consumers [later needed the setting too](librdkafka-reader-deadlocks-at-a-blackout.md).
+**A wrong guess.** We had written that no answer of a broker sets the hang off, and left it to the user to set `metadata.recovery.strategy=none`. But a broker can see it: the AddOffsetsToTxn arrives, and the offsets do not.
 
-**Cost.** A producer with that setting does not go back to its bootstrap list if every broker's address changes at once.
+**Fix.** The transaction's coordinator hears of a transaction's first offsets, since the group's coordinator must ask it. If they have not come 3 s after librdkafka's AddOffsetsToTxn, nor an EndTxn, it closes that connection (`broker/coordinators/reminders.rs`).
+The client reconnects, looks the group's coordinator up, and goes on in the same transaction.
 
-**Tests.** With the setting, 16 producers went on through 40 blackouts in a row. Without it, 23 consumers and an idempotent producer went on through 66.
+| [12 producers](../results/librdkafka_stalls.py), on a busy machine | hung | longest stall, with the second of the blackout |
+|---|---|---|
+| 2.16.1, before | 12, in one blackout | over 75 s |
+| 2.16.1, now | 0, in six | 6.3 s |
 
-**Review.** The setting does not hide the hang that a broker can prevent. Twelve producers with it went through two rolling restarts: of six whose software name made Hawser drop a stopped broker from the metadata, four hung, and none of the other six did.
-Torture no longer notices if a fault that should leave some broker in reach cuts this producer off from all for a moment, which only the hang had shown. Users who keep the default can still hang after a blackout, and no test shows that.
+| rejected by argument | why |
+|---|---|
+| Close any connection that is idle after an AddOffsetsToTxn | An application may work for seconds before it commits |
+| Wait less than 3 s | A failover of the group's coordinator, or an overloaded one, would cost every such producer a reconnection |
+
+**Cost.** Two lookups in a map for each transaction with offsets. A producer whose offsets are refused, and that then waits 3 s before it aborts, loses one idle connection.
+
+**What is left.** A hang at a transaction's second `send_offsets_to_transaction` for the same group is not seen, unless the coordinator is new. Nor is one whose AddOffsetsToTxn a former coordinator answered.
+So torture, which abandons no call, keeps the setting for its transactional producer. [Consumers](librdkafka-reader-deadlocks-at-a-blackout.md) still need it.
+
+**Tests.** `librdkafka_sends_offsets_to_its_transactions_after_a_blackout`, with the stock client, and `librdkafkas_connection_is_closed_if_its_offsets_do_not_follow`. The control is `no_connection_is_closed_whose_producer_only_takes_its_time`.

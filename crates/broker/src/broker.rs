@@ -257,6 +257,9 @@ impl Broker {
             }
             Message::Detour { to, .. } => env.out.send(to, message),
             Message::AccessVersion(_) | Message::AccessReport(_) => {}
+            Message::ClientChangedConfigs(client) => {
+                self.requests.close_ahead(env.out, self.coordinators.late(), client)
+            }
             Message::Ping => links::answer_ping(env, from),
             Message::Fenced(position) => self.links.learn_of_fencing(position),
             Message::Pong => {

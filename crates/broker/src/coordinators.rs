@@ -11,6 +11,7 @@ mod in_doubt;
 mod markers;
 mod outputs;
 mod pings;
+mod reminders;
 mod replay;
 mod shard;
 mod topics;
@@ -40,6 +41,7 @@ pub use in_doubt::{Finding, suspects};
 use markers::Markers;
 use outputs::Outputs;
 use pings::Pings;
+pub use reminders::Reminders;
 pub use shard::Intent;
 use shard::{Host, Shards};
 pub use topics::{
@@ -56,6 +58,7 @@ pub struct Coordinators {
     in_doubt: InDoubt,
     pings: Pings,
     hints: Hints,
+    pub reminders: Reminders,
     work: StepWork,
     needs_review: bool,
     last_ticket: u64,
@@ -97,6 +100,7 @@ impl Coordinators {
             in_doubt,
             pings,
             hints: Hints::default(),
+            reminders: Reminders::default(),
             work: StepWork::default(),
             needs_review: false,
             last_ticket: 0,
@@ -261,6 +265,7 @@ impl Coordinators {
         match message {
             Message::AddPartitions(id, request) => {
                 let AddPartitions { transactional_id, producer, protocol, partitions } = request;
+                self.reminders.note_write(producer.id, &partitions);
                 let call = match protocol {
                     Protocol::V1 => Call::Verify { producer, partitions },
                     Protocol::V2 => Call::Add { producer, partitions },
@@ -350,6 +355,7 @@ impl Coordinators {
         self.in_doubt.review(env.view, replicas);
         self.in_doubt.ask_if_due(env, replicas.replicas());
         self.deliver_hints(env, replicas);
+        self.reminders.tick(env.out, env.view.now());
         self.needs_review |= !self.shards.groups.is_empty() || !self.shards.transactions.is_empty();
     }
 

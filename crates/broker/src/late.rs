@@ -140,6 +140,10 @@ impl Late {
         self.connections.get(&id)
     }
 
+    pub fn client_of(&self, id: ConnectionId) -> Option<u64> {
+        self.of(id)?.client
+    }
+
     fn note(&mut self, id: ConnectionId, learn: impl FnOnce(&mut Evidence)) {
         self.connections.get_mut(&id).map(learn);
     }

@@ -44,6 +44,7 @@ pub use self::prefetching::written_by;
 use crate::config::ListenerId;
 use crate::event::{Caller, ConnectionId, Effect, Greeting, Proof, RequestId};
 use crate::input::Event;
+use crate::late::Late;
 use crate::late::table::Action;
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
@@ -108,6 +109,12 @@ impl Requests {
         self.connections
             .of(|it| it.answers_before_closing)
             .for_each(|it| out.push(Effect::Close(it)));
+    }
+
+    /// See [`hawser_protocol::peer::Message::ClientChangedConfigs`].
+    pub fn close_ahead(&self, out: &mut Outbox, late: &Late, client: u64) {
+        let own = self.connections.of_admins().filter(|&it| late.client_of(it) == Some(client));
+        own.for_each(|it| out.push(Effect::Close(it)));
     }
 
     /// While the broker's lease is in doubt, only the admin is served.
@@ -354,7 +361,8 @@ fn handle(
             transactions::add_partitions(cx, source, &rights, version, it).map(Waiting::Transaction)
         }
         AddOffsetsToTxn(it) => {
-            transactions::add_offsets(cx, source, &rights, version, it).map(Waiting::Transaction)
+            transactions::add_offsets(cx, (source, profile), &rights, version, it)
+                .map(Waiting::Transaction)
         }
         TxnOffsetCommit(it) => {
             offset_commit::in_transaction(cx, (source, profile), &rights, version, it)

@@ -54,6 +54,9 @@ pub enum Message {
     /// The version of the sender's users and ACLs. It answers a report of an earlier one.
     AccessVersion(control::AccessClaim),
     AccessReport(Box<control::AccessReport>),
+    /// The client with this hash has changed a topic's configs. Its older connections that serve only
+    /// administration are to be closed, since its next such change would look late there.
+    ClientChangedConfigs(u64),
 }
 
 /// A class of traffic. Each has its own connection, so that none queues behind another.
@@ -74,7 +77,9 @@ impl Message {
                 Channel::Live
             }
             Self::Ping | Self::Pong | Self::Fenced(_) | Self::Detour { .. } => Channel::Live,
-            Self::AccessVersion(_) | Self::AccessReport(_) => Channel::Live,
+            Self::AccessVersion(_) | Self::AccessReport(_) | Self::ClientChangedConfigs(_) => {
+                Channel::Live
+            }
             Self::RangeRequest(_) | Self::RangeReply(_) | Self::RangeDelayed(_) => Channel::Bulk,
         }
     }
@@ -104,6 +109,7 @@ hawser_format::schema! {
         25 RangeDelayed(request: backfill::RangeRequest),
         29 Detour { 0 from: NodeId, 1 to: NodeId, 2 message: Box<transaction::Message> },
         30 Fenced(position: Position),
+        80 ClientChangedConfigs(client: u64) [since 6],
     }
     enum Channel { 0 Control, 1 Live, 2 Bulk }
 }

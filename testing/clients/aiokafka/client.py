@@ -6,6 +6,7 @@ import sys
 
 from aiokafka import AIOKafkaConsumer, AIOKafkaProducer, TopicPartition
 from aiokafka.admin import AIOKafkaAdminClient, NewTopic
+from aiokafka.admin.config_resource import ConfigResource, ConfigResourceType
 from aiokafka.errors import KafkaConnectionError
 
 
@@ -65,6 +66,9 @@ async def administer(bootstrap: str) -> None:
                     await committers[group].start()
                     committers[group].assign([TopicPartition(topic, 0)])
                 await committers[group].commit({TopicPartition(topic, 0): int(offset)})
+            case ["retain", topic, millis]:
+                [answer] = await admin.alter_configs([ConfigResource(ConfigResourceType.TOPIC, topic, {"retention.ms": millis})])
+                errors = [(name, code) for code, _, _, name in answer.resources]
             case _:
                 await admin.list_consumer_groups()
         assert not any(error[1] for error in errors), f"{line}: {errors}"

@@ -79,6 +79,8 @@ async function administer() {
       await admin.deleteTopics({ topics: [topic] })
     } else if (verb === 'set-offset') {
       await admin.setOffsets({ groupId, topic, partitions: [{ partition: 0, offset }] })
+    } else if (verb === 'purge') {
+      await admin.deleteTopicRecords({ topic, partitions: [{ partition: 0, offset: '-1' }] })
     } else {
       await admin.listGroups()
     }

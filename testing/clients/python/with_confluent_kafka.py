@@ -76,9 +76,16 @@ def consume(bootstrap, topic, group, protocol):
 
 def administer(bootstrap: str) -> None:
     admin = AdminClient({"bootstrap.servers": bootstrap})
+    readers: dict[str, Consumer] = {}
     for line in map(str.strip, sys.stdin):
         try:
-            carry_out(admin, line)
+            if line.startswith("commit "):
+                _, topic, group, offset = line.split()
+                if group not in readers:
+                    readers[group] = Consumer({"bootstrap.servers": bootstrap, "group.id": group})
+                readers[group].commit(offsets=[TopicPartition(topic, 0, int(offset))], asynchronous=False)
+            else:
+                carry_out(admin, line)
         except KafkaException as error:
             if error.args[0].code() != KafkaError._TRANSPORT or "HAS_RIVAL" not in os.environ:
                 raise

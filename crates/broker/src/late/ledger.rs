@@ -165,20 +165,33 @@ impl Late {
         judged.fold(conflict, Conflict::max)
     }
 
-    /// For offsets that have been stored.
-    pub fn note_commit(&mut self, id: ConnectionId, commit: &Commit, is_rewind: bool, at: Instant) {
+    /// For offsets that have been stored. Returns the operators' connections whose next rewind would be refused for
+    /// this commit, and that are [closed ahead](crate::requests::profile::Profile::is_closed_ahead).
+    pub fn note_commit(
+        &mut self,
+        (id, is_closed_ahead): (ConnectionId, bool),
+        commit: &Commit,
+        is_rewind: bool,
+        at: Instant,
+    ) -> Vec<ConnectionId> {
         let closed = &mut Evidence::default();
         let own = self.connections.get_mut(&id).unwrap_or(closed);
         let change = Change { at, connection: id.0, author: author(own, commit), is_rewind };
         let stored_at = commit.offsets.first().map(|it| it.1.at);
         own.advanced_at = own.advanced_at.max(stored_at.filter(|_| !is_rewind));
         let Commit { group, member, .. } = *commit;
-        if member.is_empty() {
-            let offsets = commit.offsets.iter();
-            offsets.for_each(|it| self.ledger.note(Subject::Offset(group, it.0), change));
-        } else {
+        if !member.is_empty() {
             self.ledger.note(Subject::OffsetsOfMember(group, member), change);
+            return Vec::new();
         }
+        let mut outdated = Vec::new();
+        for subject in commit.offsets.iter().map(|it| Subject::Offset(group, it.0)) {
+            let last = self.ledger.last(subject).filter(|it| it.author == change.author);
+            outdated.extend(last.filter(|_| is_closed_ahead).map(|it| ConnectionId(it.connection)));
+            self.ledger.note(subject, change);
+        }
+        outdated.retain(|&it| it != id && self.of(it).is_some_and(|it| it.advanced_at.is_none()));
+        outdated
     }
 
     pub fn note_deletion(&mut self, id: ConnectionId, subject: Subject, at: Instant) {

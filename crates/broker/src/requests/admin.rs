@@ -37,10 +37,15 @@ use hawser_protocol::kafka::{ConfigRows, RequestBody, Response};
 
 use super::connections::Connection;
 use super::context::{Context, Progress};
+use super::profile::Profile;
 use crate::event::{ConnectionId, Effect};
 use crate::waiter::{Outcome, Sent};
 use controller::{Admin, Checked, Exchange};
+use hawser_model::FeatureLevel;
+use hawser_protocol::peer::Message;
 use parts::Parts;
+
+const CLOSES_AHEAD_FROM: FeatureLevel = FeatureLevel::new(6);
 
 /// A request that waits for the controller.
 pub struct Forwarded {
@@ -52,7 +57,7 @@ pub struct Forwarded {
     exchange: Exchange,
     sent: Sent,
     connection: ConnectionId,
-    repeats_after_error: bool,
+    profile: Profile,
     /// What a DescribeConfigs has built of its answer.
     rows: Option<ConfigRows>,
     /// The same for a DescribeAcls.
@@ -77,7 +82,7 @@ pub fn handle(
     version: i16,
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
-    let sent = cx.late().sent(cx.view, sender.id(), sender.profile.repeats_after_closure);
+    let sent = cx.late().sent(cx.view, sender.id(), sender.profile.repeats_unseen);
     let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
     let (rows, acls, created, altered) = Default::default();
     Box::new(Forwarded {
@@ -89,7 +94,7 @@ pub fn handle(
         exchange,
         sent,
         connection: sender.id(),
-        repeats_after_error: sender.profile.repeats_after_error,
+        profile: sender.profile,
         rows,
         acls,
         created,
@@ -129,10 +134,29 @@ impl Forwarded {
     fn run(mut self: Box<Self>, cx: &mut Context) -> Progress<Box<Self>> {
         let Some(response) = self.try_complete(cx) else { return Progress::Wait(self) };
         if !self.exchange.may_be_late {
+            self.close_ahead(cx);
             return Progress::Respond(response);
         }
         cx.out().push(Effect::Close(self.connection));
-        Progress::Respond(if self.repeats_after_error { response } else { Response::HangUp })
+        Progress::Respond(if self.profile.repeats_after_error {
+            response
+        } else {
+            Response::HangUp
+        })
+    }
+
+    /// aiokafka sends each change of configs to any broker. The answer waits until the others have closed its connections.
+    fn close_ahead(&self, cx: &mut Context) {
+        let (view, has_changed) = (cx.view, self.exchange.is_audited);
+        if let (RequestBody::AlterConfigs(_), Some(client)) = (&self.body, self.sent.as_of.client)
+            && (self.profile.is_closed_ahead && has_changed)
+            && view.cluster.feature_level() >= CLOSES_AHEAD_FROM
+        {
+            for other in view.cluster.brokers().filter(|it| it.is_up() && it.id != view.config.id) {
+                cx.out().send(other.id, Message::ClientChangedConfigs(client));
+                cx.await_pong(other.id);
+            }
+        }
     }
 
     fn try_complete(&mut self, cx: &mut Context) -> Option<Response> {

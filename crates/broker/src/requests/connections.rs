@@ -36,6 +36,8 @@ pub struct Connection {
     /// For its latest request.
     pub profile: Profile,
     software: Software,
+    /// It has carried a producer's or a consumer's request, other than for metadata.
+    has_data: bool,
     rights: Option<(AccessVersion, Rights)>,
 }
 
@@ -74,9 +76,11 @@ impl Connections {
             opened_after: view.clock.cluster_now().earliest,
             ..Source::default()
         };
-        let (profile, software, rights) = Default::default();
-        self.open
-            .insert(id, Connection { client, listener, user, source, profile, software, rights });
+        let (profile, software, has_data, rights) = Default::default();
+        self.open.insert(
+            id,
+            Connection { client, listener, user, source, profile, software, has_data, rights },
+        );
     }
 
     pub fn note_software(&mut self, id: ConnectionId, greeting: &Greeting) {
@@ -91,6 +95,13 @@ impl Connections {
         self.open.iter().filter(move |(_, it)| is_wanted(it.profile)).map(|(id, _)| *id)
     }
 
+    pub fn of_admins(&self) -> impl Iterator<Item = ConnectionId> {
+        self.open
+            .values()
+            .filter(|it| it.profile.is_closed_ahead && !it.has_data)
+            .map(Connection::id)
+    }
+
     pub fn prefetch(&self, id: ConnectionId) {
         self.open.get(&id).into_iter().for_each(hawser_replication::prefetch);
     }
@@ -102,6 +113,9 @@ impl Connections {
     pub fn note_use(&mut self, id: ConnectionId, request: &Request) {
         if let Some(it) = self.open.get_mut(&id) {
             it.profile = it.software.profile(request.header.key, request.header.version);
+            use ApiKey::*;
+            it.has_data |=
+                matches!(request.header.key, Produce | Fetch | Heartbeat | InitProducerId | EndTxn);
         }
     }
 

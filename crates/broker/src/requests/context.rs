@@ -343,6 +343,10 @@ impl Context<'_> {
         self.coordinators.hints()
     }
 
+    pub fn reminders(&mut self) -> &mut coordinators::Reminders {
+        &mut self.coordinators.reminders
+    }
+
     pub fn hint(&mut self, hint: Hint, origin: Origin) {
         self.coordinators.hint(&mut self.env, self.replicas, hint, origin);
     }

@@ -31,7 +31,7 @@ use super::context::{Context, Progress};
 use super::profile::Profile;
 use super::wire::{code_of, user_of};
 use crate::coordinators::{Intent, Writer, coordinating_partition};
-use crate::event::ConnectionId;
+use crate::event::{ConnectionId, Effect};
 use crate::late::Evidence;
 use crate::late::table::Conflict;
 use crate::late::writes::Arrival;
@@ -145,7 +145,9 @@ pub fn handle(
     let mut offsets = Offsets::new(cx.view, rights, &request.group_id, None);
     let response = response(&request, |topic, row| offsets.add_row(&request, version, topic, row));
     let commit = commit(&request, version, offsets.valid);
-    let stored = offsets.permitted.and_then(|()| store(cx, rights, commit, sender.source));
+    let stored = offsets
+        .permitted
+        .and_then(|()| store(cx, rights, commit, (sender.source, sender.profile.is_closed_ahead)));
     let commit = OffsetCommit { response, stored, joining: None, storing: None };
     cx.complete(commit, OffsetCommit::into_response)
 }
@@ -291,7 +293,7 @@ impl OffsetCommit {
                     .map_err(
                         |code| if code == MAY_BE_LATE { if_late } else { refusal(code, version) },
                     )
-                    .and_then(|()| store(cx, &rights, commit, arrival.source))
+                    .and_then(|()| store(cx, &rights, commit, (arrival.source, false)))
             }
             (None, Outcome::Released(safety)) => safety.and(self.stored),
             (_, other) => unreachable!("a commit of offsets does not wait for {other:?}"),
@@ -329,7 +331,7 @@ fn store(
     cx: &mut Context,
     rights: &Rights,
     commit: Commit,
-    source: Source,
+    (source, is_closed_ahead): (Source, bool),
 ) -> Result<(), ErrorCode> {
     let is_rewind =
         cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
@@ -341,7 +343,9 @@ fn store(
             groups.commit(context, commit.clone()).map(|()| is_rewind)
         })?;
     let now = cx.view.now();
-    cx.late_mut().note_commit(ConnectionId(source.connection), &commit, is_rewind, now);
+    let by = (ConnectionId(source.connection), is_closed_ahead);
+    let outdated = cx.late_mut().note_commit(by, &commit, is_rewind, now);
+    outdated.into_iter().for_each(|it| cx.out().push(Effect::Close(it)));
     Ok(())
 }
 

@@ -30,6 +30,8 @@ enum Library {
     KafkaPython3,
     /// Java's and franz-go, which repeat any change after a closure.
     Persistent,
+    /// From version 1.62 on, which repeats any deletion after a closure.
+    Sarama,
     Other,
 }
 
@@ -42,6 +44,8 @@ pub struct Profile {
     pub calls_offsets_unstable: bool,
     /// An abort waits for an AddPartitionsToTxn that it may have overtaken. For librdkafka.
     pub abort_awaits_add: bool,
+    /// Its connection is closed if no offsets follow its AddOffsetsToTxn, which ends a hang of librdkafka's.
+    pub needs_reminder_of_offsets: bool,
     /// A successful abort is answered with the error that makes librdkafka take a new epoch. It
     /// would wait longer before each reconnection, up to 10 s.
     pub renews_epoch_after_abort: bool,
@@ -61,7 +65,10 @@ pub struct Profile {
     /// after that. Others would hide the error in a result, or repeat the change only after a closure.
     pub repeats_after_error: bool,
     /// Its client repeats a refused change unseen, so it needs no benefit of the doubt.
-    pub repeats_after_closure: bool,
+    pub repeats_unseen: bool,
+    /// It notices a closure while it is idle, and shows a refusal. So a connection on which its next change would
+    /// be refused is closed beforehand.
+    pub is_closed_ahead: bool,
     /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
     /// while its producer is read from the archive, and is not refused for a re-created topic.
     pub writes_one_at_a_time: bool,
@@ -81,6 +88,7 @@ impl Software {
             "" => self.0,
             "kafka-python" => Library::KafkaPython3,
             "apache-kafka-java" | "kgo" => Library::Persistent,
+            "sarama" if numbers_of(version) >= Some((1, 62)) => Library::Sarama,
             _ if !is_librdkafka => Library::Other,
             _ if major_of_librdkafka(version) >= Some(2) => Library::Librdkafka,
             _ => Library::OldLibrdkafka,
@@ -89,6 +97,7 @@ impl Software {
 
     pub fn profile(self, key: ApiKey, version: i16) -> Profile {
         let is_commit = key == ApiKey::OffsetCommit;
+        let is_purge = key == ApiKey::DeleteRecords;
         let none = Profile { repeats_after_error: is_commit, ..Profile::default() };
         match self.0 {
             Library::Unnamed => {
@@ -100,26 +109,38 @@ impl Software {
                     fails_doubtful_writes: is_like_kafkajs,
                     counts_offset_commits: (key, version) == (ApiKey::TxnOffsetCommit, 2),
                     repeats_after_error: true,
+                    repeats_unseen: is_like_kafkajs && is_purge,
                     ..none
                 }
             }
-            Library::LikeAiokafka => {
-                Profile { closes_at_abort: true, answers_before_closing: true, ..none }
-            }
+            Library::LikeAiokafka => Profile {
+                closes_at_abort: true,
+                answers_before_closing: true,
+                is_closed_ahead: true,
+                ..none
+            },
             Library::Librdkafka | Library::OldLibrdkafka => Profile {
                 lists_departed_brokers: true,
                 calls_offsets_unstable: true,
                 abort_awaits_add: true,
+                needs_reminder_of_offsets: true,
+                is_closed_ahead: is_commit,
                 renews_epoch_after_abort: self.0 == Library::Librdkafka,
                 repeats_after_error: false,
                 ..none
             },
             Library::KafkaPython3 => Profile {
                 makes_transaction_errors_fatal: true,
-                repeats_after_error: key == ApiKey::DeleteTopics,
+                repeats_after_error: is_purge || key == ApiKey::DeleteTopics,
+                repeats_unseen: is_purge,
                 ..none
             },
-            Library::Persistent => Profile { repeats_after_closure: true, ..none },
+            Library::Persistent => Profile { repeats_unseen: true, ..none },
+            Library::Sarama => {
+                let is_deletion =
+                    [ApiKey::DeleteGroups, ApiKey::OffsetDelete, ApiKey::DeleteTopics];
+                Profile { repeats_unseen: is_purge || is_deletion.contains(&key), ..none }
+            }
             Library::Other => none,
         }
     }
@@ -130,6 +151,12 @@ fn major_of_librdkafka(version: &str) -> Option<u32> {
     version.rsplit("rdkafka-").next()?.split('.').next()?.parse().ok()
 }
 
+/// The major and the minor version.
+fn numbers_of(version: &str) -> Option<(u32, u32)> {
+    let mut numbers = version.trim_start_matches('v').split('.').map(|it| it.parse().ok());
+    numbers.next()?.zip(numbers.next()?)
+}
+
 fn version_of_kafkajs(key: ApiKey) -> Option<i16> {
     use ApiKey::*;
     match key {
@@ -138,6 +165,7 @@ fn version_of_kafkajs(key: ApiKey) -> Option<i16> {
         Metadata => Some(6),
         FindCoordinator => Some(2),
         InitProducerId | AddPartitionsToTxn | AddOffsetsToTxn | TxnOffsetCommit | EndTxn => Some(1),
+        DeleteRecords => Some(1),
         _ => None,
     }
 }

@@ -122,7 +122,10 @@ impl Purgatory {
 /// Replaces a held response's item at `place` with an error, if the wait for that item has failed.
 pub fn withdraw_if_unsafe(response: &mut Response, place: usize, outcome: Outcome) {
     let code = match outcome {
-        Outcome::Released(Ok(())) | Outcome::Confirmed(true) | Outcome::Committed(Ok(())) => return,
+        Outcome::Released(Ok(()))
+        | Outcome::Confirmed(true)
+        | Outcome::Committed(Ok(()))
+        | Outcome::Due => return,
         Outcome::Released(Err(code)) => code,
         Outcome::Confirmed(false) => ErrorCode::NotLeaderOrFollower,
         Outcome::Committed(Err(_)) => ErrorCode::RequestTimedOut,

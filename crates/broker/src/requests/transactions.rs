@@ -54,8 +54,9 @@ enum Asked {
     Init,
     AddPartitions(Vec<AddPartitionsToTxnTopic>, Vec<Result<PartitionId, ErrorCode>>),
     /// Waits for `__consumer_offsets` to be created, before the coordinator is called.
-    AwaitingGroupsTopic(AddOffsetsToTxnRequest),
-    AddOffsets,
+    AwaitingGroupsTopic(AddOffsetsToTxnRequest, Profile),
+    /// With the log of offsets, if its client may need a reminder to write there.
+    AddOffsets(Option<PartitionId>),
     End {
         /// Whether the producer must take a new epoch before it goes on.
         renews: bool,
@@ -141,7 +142,7 @@ fn writable(
 /// `__consumer_offsets` may have to be created first.
 pub fn add_offsets(
     cx: &mut Context,
-    source: Source,
+    (source, profile): (Source, Profile),
     rights: &Rights,
     version: i16,
     request: AddOffsetsToTxnRequest,
@@ -149,10 +150,10 @@ pub fn add_offsets(
     let permitted = may_transact(rights, &request.transactional_id)
         .and_then(|()| rights.check(Read, Resource::Group(&request.group_id)));
     if let Err(code) = permitted {
-        return Transaction::new(source, version, Asked::AddOffsets).answer(Err(code));
+        return Transaction::new(source, version, Asked::AddOffsets(None)).answer(Err(code));
     }
     cx.create_internal_topic::<Groups>();
-    let waiting = Transaction::new(source, version, Asked::AwaitingGroupsTopic(request));
+    let waiting = Transaction::new(source, version, Asked::AwaitingGroupsTopic(request, profile));
     if cx.waits() > 0 { Progress::Wait(waiting) } else { waiting.resume(cx, Outcome::Due) }
 }
 
@@ -175,6 +176,7 @@ pub fn end(
     if is_v1_abort && let Ok(producer) = producer {
         cx.late_mut().note_abort(producer.id, source);
     }
+    producer.into_iter().for_each(|it| cx.reminders().note_end(it.id));
     let renews = is_v1_abort && profile.renews_epoch_after_abort;
     Transaction::new(source, version, Asked::End { renews }).call(
         cx,
@@ -227,7 +229,7 @@ impl Transaction {
             };
             return self.call(cx, user, &id, Ok(call));
         }
-        let Asked::AwaitingGroupsTopic(request) = self.asked else {
+        let Asked::AwaitingGroupsTopic(request, profile) = self.asked else {
             let granted = outcome.granted();
             let conflict =
                 granted.map_or_else(|it| Conflict::named_by(it, cx.view.now()), |_| Conflict::None);
@@ -242,7 +244,7 @@ impl Transaction {
                 }
             }
             // A probe is not enough to vouch for the writes behind a request.
-            if let (Ok(granted), Asked::AddPartitions(..) | Asked::AddOffsets) =
+            if let (Ok(granted), Asked::AddPartitions(..) | Asked::AddOffsets(_)) =
                 (granted, &self.asked)
                 && !self.source.is_probed
             {
@@ -250,17 +252,22 @@ impl Transaction {
             }
             match (granted, &self.asked, self.hint.take()) {
                 (Ok(ended), Asked::End { .. }, _) => cx.hints().note_end(self.source, ended),
+                (Ok(open), &Asked::AddOffsets(Some(log)), _) => {
+                    let (on, now) = (ConnectionId(self.source.connection), cx.view.now());
+                    cx.reminders().await_offsets(open, log, on, now)
+                }
                 (Err(_), _, Some(hint)) => cx.hint(hint, Origin::Refused),
                 _ => {}
             }
             return self.answer(granted.map(|granted| granted.producer));
         };
+        let log = coordinating_partition::<Groups>(cx.view, &request.group_id).ok();
         let add = producer(*request.producer_id, request.producer_epoch).and_then(|producer| {
-            let partition = coordinating_partition::<Groups>(cx.view, &request.group_id);
-            let partition = partition.or(Err(ErrorCode::CoordinatorNotAvailable))?;
-            Ok(Call::Add { producer, partitions: vec![partition] })
+            let partitions = vec![log.ok_or(ErrorCode::CoordinatorNotAvailable)?];
+            Ok(Call::Add { producer, partitions })
         });
-        Self { asked: Asked::AddOffsets, ..self }.call(cx, None, &request.transactional_id, add)
+        let asked = Asked::AddOffsets(log.filter(|_| profile.needs_reminder_of_offsets));
+        Self { asked, ..self }.call(cx, None, &request.transactional_id, add)
     }
 
     fn answer(self, result: Result<ProducerIdentity, ErrorCode>) -> Progress<Self> {
@@ -296,7 +303,7 @@ impl Transaction {
                 let response = EndTxnResponse::default().with_error_code(code);
                 respond(response.with_producer_id(id.into()).with_producer_epoch(epoch))
             }
-            Asked::AddOffsets | Asked::AwaitingGroupsTopic(_) => {
+            Asked::AddOffsets(_) | Asked::AwaitingGroupsTopic(..) => {
                 respond(AddOffsetsToTxnResponse::default().with_error_code(code))
             }
             Asked::AddPartitions(topics, found) => {

@@ -28,6 +28,10 @@ func administer(brokers []string, config *sarama.Config) {
 			if code := response.Errors[words[1]][0]; code != sarama.ErrNoError {
 				check(code)
 			}
+		case "purge":
+			check(admin.DeleteRecords(words[1], map[int32]int64{0: -1}))
+		case "delete-group":
+			check(admin.DeleteConsumerGroup(words[1]))
 		default:
 			_, err := admin.ListConsumerGroups()
 			check(err)

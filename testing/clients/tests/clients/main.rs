@@ -3,6 +3,7 @@
 mod aborts;
 mod bad_input;
 mod beside_kafka;
+mod blackouts;
 mod connect;
 mod franz_suite;
 mod internal_topics;

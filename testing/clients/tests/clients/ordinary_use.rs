@@ -12,6 +12,8 @@ use hawser_clients::*;
 use crate::scenarios::{TOPIC, lines};
 
 const GROUP: &str = "billing";
+/// After this a broker takes it that a connection's client may have timed out.
+const IDLE_SPELL: Duration = Duration::from_secs(3);
 const RECORDS_PER_TRANSACTION: usize = 5;
 
 macro_rules! plays {
@@ -34,12 +36,12 @@ macro_rules! plays {
 
 plays! {
     java(Java): ;
-    confluent_kafka(ConfluentKafka): aborts_without_a_flush_in_a_re_created_topic;
+    confluent_kafka(ConfluentKafka): aborts_without_a_flush_in_a_re_created_topic, rewinds_its_own_reader;
     franz_go(FranzGo): ;
-    sarama(Sarama): ;
-    kafka_python(KafkaPython): ;
-    kafkajs(KafkaJs): ;
-    aiokafka(Aiokafka): ;
+    sarama(Sarama): purges_after_idle_spells, deletes_a_group_after_idle_spells;
+    kafka_python(KafkaPython): purges_after_idle_spells;
+    kafkajs(KafkaJs): purges_after_idle_spells;
+    aiokafka(Aiokafka): lowers_and_restores_a_retention;
 }
 
 fn administrators(cluster: &Subject, client: Client, count: usize) -> Result<Vec<Program>> {
@@ -70,15 +72,81 @@ fn takes_turns_with_another_at_one_topic(client: Client) -> Result<()> {
     re_create(client, 2, 6)
 }
 
-/// Java and franz-go are refused that, and repeat it unseen.
+/// Java, franz-go and sarama are refused that, and repeat it unseen.
 fn deletes_anothers_topic_after_an_idle_spell(client: Client) -> Result<()> {
     let cluster = Subject::start(3)?;
     let mut admin = client.administrator(&cluster, false)?;
     admin.order("create first")?;
-    sleep(Duration::from_secs(3));
+    sleep(IDLE_SPELL);
     cluster.admin().create_topic(TOPIC, 1)?;
     admin.order(&format!("delete {TOPIC}"))?;
     admin.order(&format!("create {TOPIC}"))?;
+    admin.finish()?;
+    cluster.finish()
+}
+
+/// All but the first are refused, and repeated unseen.
+fn purges_after_idle_spells(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    cluster.admin().create_topic(TOPIC, 1)?;
+    let mut admin = client.administrator(&cluster, false)?;
+    for round in 0..3 {
+        let mut producer = Client::Kcat.producer(&cluster, TOPIC, &["none"])?;
+        producer.write(&lines(scans(round)))?;
+        producer.finish()?;
+        sleep(IDLE_SPELL);
+        admin.order(&format!("purge {TOPIC}"))?;
+        let left = read_committed(&cluster, TOPIC, "%s\n")?;
+        ensure!(left.is_empty(), "a purge has left {left}");
+    }
+    admin.finish()?;
+    cluster.finish()
+}
+
+fn deletes_a_group_after_idle_spells(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    cluster.admin().create_topic(TOPIC, 1)?;
+    cluster.admin().committed_offsets(GROUP)?;
+    let mut admin = client.administrator(&cluster, false)?;
+    for _ in 0..3 {
+        admin.order(&format!("set-offset {TOPIC} {GROUP} 7"))?;
+        sleep(IDLE_SPELL);
+        admin.order(&format!("delete-group {GROUP}"))?;
+        ensure!(cluster.admin().committed_offsets(GROUP)?.is_empty(), "the group is still there");
+    }
+    admin.finish()?;
+    cluster.finish()
+}
+
+/// aiokafka sends each change to any broker.
+fn lowers_and_restores_a_retention(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    cluster.admin().create_topic(TOPIC, 1)?;
+    let mut admin = client.administrator(&cluster, false)?;
+    for millis in [1000, 604_800_000].repeat(20) {
+        admin.order(&format!("retain {TOPIC} {millis}"))?;
+    }
+    admin.finish()?;
+    cluster.finish()
+}
+
+/// Both have librdkafka's default client id, and the reader commits offsets without leader epochs.
+fn rewinds_its_own_reader(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    cluster.admin().create_topic(TOPIC, 1)?;
+    // The first rewind can be refused, so it is of another's commit.
+    cluster.admin().committed_offsets(GROUP)?;
+    let mut other = Client::Sarama.administrator(&cluster, false)?;
+    other.order(&format!("set-offset {TOPIC} {GROUP} 100"))?;
+    other.finish()?;
+    let mut admin = client.administrator(&cluster, false)?;
+    admin.order(&format!("set-offset {TOPIC} {GROUP} 50"))?;
+    for round in 0..6 {
+        admin.order(&format!("commit {TOPIC} {GROUP} 100"))?;
+        admin.order(&format!("set-offset {TOPIC} {GROUP} {round}"))?;
+        let stored = cluster.admin().committed_offsets(GROUP)?;
+        ensure!(stored == [round], "setting {round} has left {stored:?}");
+    }
     admin.finish()?;
     cluster.finish()
 }

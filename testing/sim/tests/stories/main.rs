@@ -41,6 +41,7 @@ mod overload;
 mod producer_ids;
 mod producers;
 mod recovered_changes;
+mod reminders;
 mod removed_holders;
 mod restored_controllers;
 mod restored_failovers;

@@ -61,6 +61,21 @@ fn librdkafkas_admin_client_rewinds_a_reader_that_assigns_itself() {
     assert_eq!(commit_on(&mut sim, &admin, scans, 7), Ok(()));
 }
 
+#[test]
+fn once_it_has_rewound_its_connection_is_closed_at_the_readers_commit_and_not_at_its_own() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let reader = sim.open_as(coordinator, requests::LIBRDKAFKA);
+    commit_on(&mut sim, &reader, scans, 100).unwrap();
+    let admin = sim.open_as(coordinator, requests::LIBRDKAFKA);
+    commit_on(&mut sim, &admin, scans, 7).unwrap();
+    assert!(sim.is_open(&reader));
+
+    let reconnected = sim.open_as(coordinator, requests::LIBRDKAFKA);
+    commit_on(&mut sim, &reconnected, scans, 100).unwrap();
+
+    assert!(!sim.is_open(&admin));
+}
+
 fn commit_behind_its_groups_deletion() -> Result<(), ErrorCode> {
     let (mut sim, scans, _, coordinator) = billing();
     let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, requests::LIBRDKAFKA));

@@ -6,8 +6,8 @@ use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
 use hawser_protocol::kafka::messages::{
-    AlterConfigsRequest, DeleteGroupsRequest, DeleteTopicsRequest, IncrementalAlterConfigsRequest,
-    MetadataRequest, TopicName, alter_configs_request,
+    AlterConfigsRequest, ApiVersionsRequest, DeleteGroupsRequest, DeleteTopicsRequest,
+    IncrementalAlterConfigsRequest, MetadataRequest, TopicName, alter_configs_request,
 };
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
@@ -88,10 +88,29 @@ fn a_client_that_sends_its_changes_to_any_broker_is_not_refused() {
 #[should_panic = "left: Err(NetworkException)"]
 fn a_client_lowers_and_restores_a_retention_at_any_broker() {
     let (mut sim, scans, _) = three_replicas();
-    let pool = [A, B, C].map(|it| sim.open_with_id(it, "aiokafka", 0));
+    let pool = [A, B, C].map(|it| sim.open_as(it, "sarama"));
     for (admin, config) in pool.iter().zip([BRIEF, WEEK, BRIEF]) {
         assert_eq!(set(&mut sim, admin, scans, config), Ok(()));
     }
+}
+
+#[test]
+fn aiokafkas_other_idle_connections_are_closed_before_its_change_of_configs_is_answered() {
+    let (mut sim, scans, _) = three_replicas();
+    let [idle, changer, reader] = [A, B, C].map(|it| sim.open_with_id(it, "aiokafka", 0));
+    let stranger = sim.open_with_id(C, "another", 0);
+    let want = requests::Want { offset: Default::default(), leader_epoch: -1, max_bytes: 1 };
+    sim.request_on(&reader, &requests::fetch(&[(&sim.target(scans), want)], millis(1)), 11)
+        .unwrap();
+    let none = alter_configs_request::AlterConfigsResource::default().with_resource_type(2);
+    let none = vec![none.with_resource_name(sim.target(scans).topic.0)];
+
+    sim.request_on(&changer, &AlterConfigsRequest::default().with_resources(none), 1).unwrap();
+
+    assert_eq!(
+        [idle, changer, reader, stranger].map(|it| sim.is_open(&it)),
+        [false, true, true, true]
+    );
 }
 
 #[test]
@@ -255,7 +274,14 @@ fn no_copy_of_a_first_commit_or_of_a_groups_deletion_undoes_a_successor_that_has
 /// The client gives it up, and does not repeat it. Returns whether it is made.
 fn is_abandoned_deletion_made(software: &'static str, of: &str) -> bool {
     let (mut sim, mut scans, _, coordinator) = billing();
-    let proxied = [A, B, C].map(|it| (it, sim.open_as(it, software)));
+    let proxied = [A, B, C].map(|it| {
+        let (name, version) = software.split_once(' ').unwrap_or((software, "2.16.1"));
+        let connection = sim.open(it);
+        let greeting = ApiVersionsRequest::default().with_client_software_name(name.into());
+        sim.request_on(&connection, &greeting.with_client_software_version(version.into()), 3)
+            .unwrap();
+        (it, connection)
+    });
     let at = |node| &proxied.iter().find(|it| it.0 == node).unwrap().1;
     sim.run_for(seconds(3));
     match of {
@@ -265,7 +291,7 @@ fn is_abandoned_deletion_made(software: &'static str, of: &str) -> bool {
             sim.write(&truck.pack("later"));
             let mut all = requests::delete_records(&sim.target(scans), Default::default());
             all.topics[0].partitions[0].offset = -1;
-            _ = sim.request_on(at(sim.leader(scans).unwrap()), &all, 2);
+            _ = sim.request_on(at(sim.leader(scans).unwrap()), &all, 1);
             sim.start_offset(scans) > 0
         }
         "group" => {
@@ -285,8 +311,15 @@ fn is_abandoned_deletion_made(software: &'static str, of: &str) -> bool {
 }
 
 #[test]
-fn no_deletion_that_java_or_franz_go_has_given_up_takes_what_came_later() {
-    for software in ["apache-kafka-java", "kgo"] {
+fn no_purge_that_kafka_python_or_kafkajs_has_given_up_takes_later_records() {
+    for software in ["kafka-python", ""] {
+        assert!(!is_abandoned_deletion_made(software, "records"));
+    }
+}
+
+#[test]
+fn no_deletion_that_java_franz_go_or_sarama_has_given_up_takes_what_came_later() {
+    for software in ["apache-kafka-java", "kgo", "sarama v1.62.0"] {
         let made = ["records", "group", "topic"].map(|it| is_abandoned_deletion_made(software, it));
         assert_eq!(made, [false; 3]);
     }
