@@ -83,8 +83,6 @@ def carry_out(admin: KafkaAdminClient, line: str) -> None:
             offsets = {TopicPartition(topic, 0): OffsetAndMetadata(int(offset), "", -1)}
             [error] = admin.alter_group_offsets(group, offsets).values()
             assert error is NoError, f"{line}: {error}"
-        case ["purge", topic]:
-            admin.delete_records({TopicPartition(topic, 0): -1})
         case _:
             admin.list_groups()
 

@@ -131,8 +131,7 @@ impl Software {
             },
             Library::KafkaPython3 => Profile {
                 makes_transaction_errors_fatal: true,
-                repeats_after_error: is_purge || key == ApiKey::DeleteTopics,
-                repeats_unseen: is_purge,
+                repeats_after_error: key == ApiKey::DeleteTopics,
                 ..none
             },
             Library::Persistent => Profile { repeats_unseen: true, ..none },

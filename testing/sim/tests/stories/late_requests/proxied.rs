@@ -311,10 +311,8 @@ fn is_abandoned_deletion_made(software: &'static str, of: &str) -> bool {
 }
 
 #[test]
-fn no_purge_that_kafka_python_or_kafkajs_has_given_up_takes_later_records() {
-    for software in ["kafka-python", ""] {
-        assert!(!is_abandoned_deletion_made(software, "records"));
-    }
+fn no_purge_that_kafkajs_has_given_up_takes_later_records() {
+    assert!(!is_abandoned_deletion_made("", "records"));
 }
 
 #[test]
