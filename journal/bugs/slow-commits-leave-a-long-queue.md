@@ -2,8 +2,8 @@
 
 Status: open
 
-It loses nothing. In admission's model, commits take 1.6 s for 150 s and then 5 ms. Thirty seconds later, 750 ms of work is still queued, where 500 was the bound. It is short after 64 s.
+It loses nothing. In admission's model, commits take 1.6 s for 150 s and then 5 ms. Thirty seconds later, 750 ms of work is still queued, where 625 was the bound. It is short after 64 s.
 
-**Cause.** Not traced. The target is what writes took in [the last dip](../admission-by-connection.md#commits-that-are-slow-whatever-the-window), and dips are further apart the slower the commits were.
+**Cause.** Not traced.
 
 **Test.** `their_queue_is_short_again_within_thirty_seconds` is expected to fail.
