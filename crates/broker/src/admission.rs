@@ -370,7 +370,13 @@ impl<W> Admission<W> {
             RequestBody::Fetch(fetch) if demand.bytes > LONG_POLL_BYTES => {
                 fetch.max_wait_ms = fetch.max_wait_ms.min(SHORT_POLL_MS);
             }
-            RequestBody::Fetch(_) | RequestBody::JoinGroup(_) | RequestBody::SyncGroup(_) => {
+            RequestBody::ShareFetch(fetch) if demand.bytes > LONG_POLL_BYTES => {
+                fetch.max_wait_ms = fetch.max_wait_ms.min(SHORT_POLL_MS);
+            }
+            RequestBody::Fetch(_)
+            | RequestBody::ShareFetch(_)
+            | RequestBody::JoinGroup(_)
+            | RequestBody::SyncGroup(_) => {
                 self.taken[demand.lane as usize] -= demand.cost();
                 return None;
             }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, NodeId, Now};
 use hawser_protocol::kafka::Response;
-use hawser_protocol::peer::Message;
+use hawser_protocol::peer::{Message, transaction};
 
 use crate::config::Config;
 use crate::coordinators::Coordinators;
@@ -34,7 +34,7 @@ use crate::replica_manager::ReplicaManager;
 use crate::replicas::PREFETCHED;
 use crate::requests::{Context, Requests, written_by};
 use crate::view::Standing;
-use crate::waiter::{Outcome, Waiter};
+use crate::waiter::{Outcome, ShareTask, Waiter};
 use crate::workers::Workers;
 
 const BETWEEN_SLICES: Duration = Duration::from_millis(1);
@@ -249,11 +249,14 @@ impl Broker {
             Message::RangeRequest(request) => replicas.take_range_request(env.view, from, request),
             Message::RangeDelayed(request) => replicas.take_range_delay(env.view, &request),
             Message::RangeReply(reply) => replicas.take_range_reply(env.view, from, reply),
+            Message::Transaction(transaction::Message::ShareAnswer(answer)) => {
+                self.with_requests(|it, cx| it.take_share_answer(cx, answer))
+            }
             Message::Transaction(message) => {
                 self.coordinators.receive(env, replicas, from, message)
             }
             Message::Detour { from, to, message } if to == env.view.config.id => {
-                self.coordinators.receive(env, replicas, from, *message)
+                self.receive(from, Message::Transaction(*message))
             }
             Message::Detour { to, .. } => env.out.send(to, message),
             Message::AccessVersion(_) | Message::AccessReport(_) => {}
@@ -287,8 +290,15 @@ impl Broker {
             (Waiter::Request(item), outcome) => {
                 self.with_requests(|it, cx| it.resume(cx, item, outcome))
             }
-            (waiter @ Waiter::Fetch(_), _) if self.holds_clients => self.held_fetches.push(waiter),
+            (waiter @ (Waiter::Fetch(_) | Waiter::Shares(ShareTask::TimeOut(_))), _)
+                if self.holds_clients =>
+            {
+                self.held_fetches.push(waiter)
+            }
             (Waiter::Fetch(key), _) => self.with_requests(|it, cx| it.time_out_fetch(cx, key)),
+            (Waiter::Shares(task), outcome) => {
+                self.with_requests(|it, cx| it.resume_shares(cx, task, outcome))
+            }
             (Waiter::Replicas(task), outcome) => replicas.resume(env, task, outcome),
             (Waiter::Coordinators(task), outcome) => {
                 self.coordinators.resume(env, replicas, task, outcome)

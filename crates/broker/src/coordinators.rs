@@ -14,6 +14,7 @@ mod pings;
 mod reminders;
 mod replay;
 mod shard;
+mod shares;
 mod topics;
 mod workloads;
 
@@ -303,6 +304,8 @@ impl Coordinators {
             Message::OwnersFound(id, index, claims) => {
                 self.in_doubt.take_answer(env, (id, index), claims)
             }
+            Message::ShareRequest(request) => shares::serve(self, env, replicas, from, request),
+            Message::ShareAnswer(_) => unreachable!("it is for the part that serves requests"),
             Message::Hint(hint) => self.hint(env, replicas, hint, Origin::Peer),
             Message::MarkerWritten(mut receipt) => {
                 markers::drop_outdated(env.view, &mut receipt);
@@ -343,6 +346,9 @@ impl Coordinators {
             }
             CoordinatorTask::RepeatAdd { serial } => self.partition_adds.repeat(env, serial),
             CoordinatorTask::AnswerSearch { to, id } => in_doubt::answer(env.out, to, *id, outcome),
+            CoordinatorTask::AnswerShares { to, debt } => {
+                shares::answer(env, replicas, to, *debt, outcome)
+            }
             CoordinatorTask::EndPing(node) => self.pings.end(env.out, node),
             CoordinatorTask::AdmitWrite => self.partition_adds.admit_next(env, replicas.replicas()),
             CoordinatorTask::AnswerAdd { to, id } => add_partitions::answer(env, to, id, outcome),

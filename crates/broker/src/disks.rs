@@ -89,6 +89,11 @@ pub enum Query {
         request: RequestId,
         disk_bytes: u32,
     },
+    /// The same for a share group, which waits for no request. From the object store it gets the aborted
+    /// transactions too, as a consumer does.
+    Deliveries {
+        max_bytes: u32,
+    },
     Headers(Priority),
     Time(TimeQuery),
 }
@@ -325,6 +330,10 @@ impl Disks {
                 return reads.hold(request, disk_bytes, waiter, part);
             }
             Query::Batches { max_bytes, priority } => {
+                Command::Read { id: reads.begin(waiter), replica_id, range, max_bytes, priority }
+            }
+            Query::Deliveries { max_bytes } => {
+                let priority = Priority::Client;
                 Command::Read { id: reads.begin(waiter), replica_id, range, max_bytes, priority }
             }
             Query::Headers(priority) => {

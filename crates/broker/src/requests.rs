@@ -26,7 +26,11 @@ mod produce;
 mod profile;
 mod purgatory;
 mod sasl;
+mod share_calls;
 mod share_membership;
+mod shares;
+#[cfg(test)]
+mod tests;
 mod transaction_admin;
 mod transactions;
 mod wire;
@@ -58,6 +62,7 @@ pub use context::Context;
 use context::{Progress, respond};
 use fetch::Fetches;
 use purgatory::{Purgatory, Waiting};
+use shares::Shares;
 
 /// A client whose connection is younger than this has only just chosen this broker, perhaps because
 /// it can reach no other. It is not sent elsewhere.
@@ -74,13 +79,22 @@ pub struct Requests {
     purgatory: Purgatory,
     producers: produce::Producers,
     fetches: Fetches,
+    shares: Shares,
     metadata: metadata::Responder,
 }
 
 impl Requests {
     pub fn new(boot: Nonce) -> Self {
-        let (connections, parked, purgatory, producers, metadata) = Default::default();
-        Self { connections, parked, purgatory, producers, fetches: Fetches::new(boot), metadata }
+        let (connections, parked, purgatory, producers, shares, metadata) = Default::default();
+        Self {
+            connections,
+            parked,
+            purgatory,
+            producers,
+            fetches: Fetches::new(boot),
+            shares,
+            metadata,
+        }
     }
 
     pub fn connect(
@@ -102,6 +116,7 @@ impl Requests {
         self.connections.close(connection);
         self.producers.disconnect(connection);
         fetch::close_sessions(out, &mut self.fetches, connection);
+        self.shares.disconnect(out, connection);
     }
 
     /// The handover will set many lookups off, so clients that cannot lose one are sent away beforehand.
@@ -202,9 +217,17 @@ impl Requests {
                     Err(refusal) => self.purgatory.begin(cx, id, |_| respond(refusal)),
                 }
             }
-            _ => self
-                .purgatory
-                .begin(cx, id, |cx| handle(cx, &mut self.metadata, sender, rights, request)),
+            RequestBody::ShareFetch(it) => {
+                let call = shares::Call::fetch(id, sender.listener, &it);
+                self.serve_share_call(cx, &rights, call)
+            }
+            RequestBody::ShareAcknowledge(it) => {
+                let call = shares::Call::acknowledge(id, sender.listener, &it);
+                self.serve_share_call(cx, &rights, call)
+            }
+            _ => self.purgatory.begin(cx, id, |cx| {
+                handle(cx, (&mut self.metadata, &mut self.shares), sender, rights, request)
+            }),
         }
     }
 
@@ -240,6 +263,8 @@ impl Requests {
             DeleteRecords(it) => it.resume(cx, place, outcome).map(DeleteRecords),
             Aborts(it) => it.resume(cx, outcome).map(Aborts),
             Admin(it) => it.resume(cx, place, outcome).map(Admin),
+            Share(it) => it.resume(cx, &mut self.shares, place, outcome).map(Share),
+            ShareOffsets(it) => it.resume(cx, place, outcome).map(ShareOffsets),
             Held(mut response) => {
                 purgatory::withdraw_if_unsafe(&mut response, place, outcome);
                 cx.complete(response, |response| *response).map(Held)
@@ -248,12 +273,15 @@ impl Requests {
     }
 
     pub fn wake_fetches(&mut self, partitions: impl Iterator<Item = PartitionId>) {
-        self.fetches.wake(partitions);
+        match self.shares.is_idle() {
+            true => self.fetches.wake(partitions),
+            false => self.fetches.wake(partitions.inspect(|it| self.shares.wake(*it))),
+        }
     }
 
     /// Answers the next woken fetch if it now finds enough records. Returns false if there is none.
     pub fn retry_woken_fetch(&mut self, cx: &mut Context) -> bool {
-        let Some(key) = self.fetches.pop_woken() else { return false };
+        let Some(key) = self.fetches.pop_woken() else { return self.settle_shares(cx) };
         if fetch::is_ready(cx, &mut self.fetches, key) {
             self.answer_fetch(cx, key, false);
         }
@@ -289,14 +317,17 @@ impl Requests {
 
     pub fn waiting(&self) -> WaitingRequests {
         let counts = self.purgatory.count();
-        WaitingRequests { fetch: counts.fetch + self.fetches.open_requests(), ..counts }
+        WaitingRequests {
+            fetch: counts.fetch + self.fetches.open_requests() + self.shares.open_requests(),
+            ..counts
+        }
     }
 }
 
-/// Handles any request but Produce and Fetch.
+/// Handles any request but Produce, the fetches and ShareAcknowledge.
 fn handle(
     cx: &mut Context,
-    metadata: &mut metadata::Responder,
+    (metadata, shares): (&mut metadata::Responder, &mut Shares),
     sender: &Connection,
     rights: Rights,
     request: Request,
@@ -313,7 +344,9 @@ fn handle(
     }
     audit::note(cx.view, sender, &rights, &request.body);
     match request.body {
-        Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
+        Produce(_) | Fetch(_) | ShareFetch(_) | ShareAcknowledge(_) => {
+            unreachable!("these have handlers with state of their own")
+        }
         Metadata(it) => metadata.handle(cx, rights, sender, header, it).map(Waiting::Metadata),
         FindCoordinator(it) => find_coordinator::handle(cx, rights, listener, version, it)
             .map(Waiting::FindCoordinator),
@@ -349,11 +382,11 @@ fn handle(
         }
         ShareGroupDescribe(it) => respond(share_membership::describe(cx, &rights, it)),
 
-        ShareFetch(_)
-        | ShareAcknowledge(_)
-        | DescribeShareGroupOffsets(_)
-        | AlterShareGroupOffsets(_)
-        | DeleteShareGroupOffsets(_) => respond(Response::HangUp),
+        DescribeShareGroupOffsets(it) => {
+            shares::Description::begin(cx, shares, &rights, version, it).map(Waiting::ShareOffsets)
+        }
+        AlterShareGroupOffsets(it) => respond(shares::alter_offsets(cx, &rights, it)),
+        DeleteShareGroupOffsets(it) => respond(shares::delete_offsets(cx, &rights, it)),
 
         InitProducerId(it) => transactions::init_producer_id(cx, source, &rights, version, it)
             .map(Waiting::Transaction),
@@ -430,164 +463,4 @@ fn has_stayed_too_long(cx: &Context, connection: &Connection, request: &RequestB
     cx.view.standing == Standing::LeftBehind
         && !concerns_only_this_broker
         && cx.view.now() - connection.source.opened_at >= OLD_CONNECTION_AGE
-}
-
-#[cfg(test)]
-mod tests {
-    use hawser_access::Proof;
-    use hawser_model::metadata::{
-        AccessChange, Acl, Matching, Operation, Pattern, Permission, Record, ResourceKind, Rule,
-    };
-    use hawser_protocol::kafka::messages::delete_records_request::{
-        DeleteRecordsPartition, DeleteRecordsTopic,
-    };
-    use hawser_protocol::kafka::messages::{ApiKey, DeleteRecordsRequest, TopicName};
-    use hawser_protocol::kafka::{Header, TopicRef, produce};
-    use hawser_protocol::peer::Message;
-    use hawser_protocol::peer::admin::{Reply, Request as Asked};
-    use hawser_protocol::peer::control::FromBroker;
-
-    use super::*;
-    use crate::coordinators::Coordinators;
-    use crate::env::Shared;
-    use crate::event::Effect;
-    use crate::fixtures::{SECOND, batch, fsync, manager, shared, submit};
-
-    #[test]
-    fn a_produce_request_can_be_counted_and_printed_until_its_last_batch_commits() {
-        let mut shared = shared();
-        let (mut manager, mut requests) = (manager(&mut shared), Requests::new(Nonce::default()));
-        let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
-        let id = RequestId { connection: ConnectionId(1), serial: 0 };
-        requests.connect(
-            id.connection,
-            ([127, 0, 0, 1].into(), ListenerId(0)),
-            User::anonymous(),
-            &shared.view,
-        );
-        let partitions = ["scans", "no-such-topic", "scans"].map(|name| produce::PartitionData {
-            topic: TopicRef::Name(name.into()),
-            index: 0,
-            batch: Ok(batch()),
-        });
-        let partitions = partitions.into_iter().collect();
-        let produce =
-            produce::Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
-        let header =
-            Header { key: ApiKey::Produce, version: 9, correlation_id: 0, client_id: None };
-        let request = Request { header, body: RequestBody::Produce(produce) };
-
-        requests.serve(
-            &mut Context::new(shared.env(), &mut manager, &mut coordinators),
-            id,
-            request,
-        );
-        let printed = format!("{:?}", requests.purgatory);
-        assert!(printed.contains("waits: 2") && printed.contains("Committing"), "{printed}");
-
-        let effects = submit(&mut shared, &mut manager);
-        fsync(&mut shared, &mut manager, &effects);
-        while let Some((Waiter::Request(item), outcome)) = shared.out.pop_woken() {
-            assert_eq!(requests.waiting(), WaitingRequests { produce: 1, ..Default::default() });
-            requests.resume(
-                &mut Context::new(shared.env(), &mut manager, &mut coordinators),
-                item,
-                outcome,
-            );
-        }
-        assert_eq!(requests.waiting(), WaitingRequests::default());
-        let effects = submit(&mut shared, &mut manager);
-        let [Effect::Respond { response: Response::Produce(response), .. }] = &effects[..] else {
-            panic!("the request is answered once, and not with {effects:?}");
-        };
-        let bases = response.partitions.iter().map(|it| Some(it.result.as_ref().ok()?.base.get()));
-        assert!(bases.eq([Some(0), None, Some(1)]));
-    }
-
-    /// Whether a user's DeleteRecords gets to the controller, which answers late.
-    fn is_deletion_proposed(is_revoked_meanwhile: bool) -> bool {
-        let mut shared = shared();
-        shared.view.config.security.authenticates = true;
-        let (mut manager, mut requests) = (manager(&mut shared), Requests::new(Nonce::default()));
-        let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
-        let pattern = Pattern {
-            kind: ResourceKind::Topic,
-            matching: Matching::Literal,
-            name: "scans".into(),
-        };
-        let rule = Rule { permission: Permission::Allow, operation: Operation::All, host: None };
-        let acl = Acl { pattern, user: "leaver".into(), rule };
-        shared.view.cluster.apply(&Record::Access(AccessChange::AddAcl(acl.clone()).into()));
-        let user = User { name: "leaver".into(), proof: Proof::Certificate, is_super: false };
-        requests.connect(
-            ConnectionId(1),
-            ([127, 0, 0, 1].into(), ListenerId(0)),
-            user,
-            &shared.view,
-        );
-        coordinators.late_mut().connect(ConnectionId(1), &shared.view);
-
-        let topic = TopicRef::Name("scans".into());
-        let partitions = [produce::PartitionData { topic, index: 0, batch: Ok(batch()) }].into();
-        let write =
-            produce::Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
-        let topic = DeleteRecordsTopic::default()
-            .with_name(TopicName("scans".into()))
-            .with_partitions(vec![DeleteRecordsPartition::default().with_offset(1)]);
-        let deletion = DeleteRecordsRequest::default().with_topics(vec![topic]);
-        let bodies = [
-            (ApiKey::Produce, RequestBody::Produce(write)),
-            (ApiKey::DeleteRecords, RequestBody::DeleteRecords(deletion)),
-        ];
-        let mut is_proposed = false;
-        for (serial, (key, body)) in (0..).zip(bodies) {
-            let header = Header { key, version: 2, correlation_id: 0, client_id: None };
-            let id = RequestId { connection: ConnectionId(1), serial };
-            let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
-            requests.serve(cx, id, Request { header, body });
-            for _step in 0..5 {
-                for _pass in 0..3 {
-                    manager.settle_replicas(&mut shared.env());
-                    if manager.settle_confirmations(&mut shared.env()) {
-                        manager.fall_back_on_controller(&mut shared.env());
-                    }
-                    while let Some((waiter, outcome)) = shared.out.pop_woken() {
-                        let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
-                        match waiter {
-                            Waiter::Request(item) => requests.resume(cx, item, outcome),
-                            Waiter::Parked(it) => requests.unpark(cx, it, outcome),
-                            _ => {}
-                        }
-                    }
-                }
-                manager.send(&mut shared.env());
-                let effects = submit(&mut shared, &mut manager);
-                fsync(&mut shared, &mut manager, &effects);
-                for effect in effects {
-                    if let Effect::Probe { id, .. } = effect {
-                        shared.out.end_probe(id, true);
-                    }
-                    let Effect::Send { message: Message::ToController(message), .. } = effect
-                    else {
-                        continue;
-                    };
-                    let FromBroker::Ask { id, request, .. } = message else { continue };
-                    is_proposed |= matches!(request, Asked::AdvanceLogStarts(_));
-                    let Shared { view, out, controller } = &mut shared;
-                    if is_revoked_meanwhile {
-                        view.cluster
-                            .apply(&Record::Access(AccessChange::RemoveAcl(acl.clone()).into()));
-                    }
-                    controller.take_answer(view, out, id, (view.cluster.position, Reply::Done));
-                }
-            }
-        }
-        is_proposed
-    }
-
-    #[test]
-    fn a_broker_that_has_yet_to_hear_of_a_revocation_deletes_no_records_for_that_user() {
-        assert!(is_deletion_proposed(false));
-        assert!(!is_deletion_proposed(true));
-    }
 }

@@ -6,6 +6,7 @@ use hawser_model::dynamic::Dynamic;
 use hawser_model::metadata::{self, Cluster, Partition, Topic};
 use hawser_model::share::{self, ShareConfig};
 use hawser_model::{ClusterNow, Instant, LeaderEpoch, NodeId, PartitionId};
+use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
 
 use crate::clock::Clock;
@@ -64,6 +65,18 @@ impl<'a> Named<'a> {
             Err(ErrorCode::PolicyViolation)
         } else {
             Ok(())
+        }
+    }
+
+    /// Fails if the topic's settings forbid such a batch.
+    #[inline]
+    pub fn check_batch(&self, batch: &Submitted) -> Result<(), ErrorCode> {
+        if batch.size() > self.topic.settings.max_batch_bytes as usize {
+            Err(ErrorCode::MessageTooLarge)
+        } else if self.topic.settings.cleanup.compact && !batch.keyless.is_empty() {
+            Err(ErrorCode::InvalidRecord)
+        } else {
+            batch.objection.map_or(Ok(()), Err)
         }
     }
 

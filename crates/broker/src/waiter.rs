@@ -9,7 +9,7 @@
 //! Each wait ends exactly once, unless it is a timer that is cancelled.
 
 use bytes::Bytes;
-use hawser_coordinator::{Granted, Reply};
+use hawser_coordinator::{Granted, Name, Reply};
 use hawser_model::{
     Compaction, Instant, LeaderEpoch, NodeId, Now, Offset, PartitionId, ReplicaId,
     TransactionSerial,
@@ -19,6 +19,7 @@ use hawser_protocol::peer::admin;
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_protocol::peer::control::{AsOf, AskId};
 use hawser_protocol::peer::transaction::Delivery;
+use hawser_share::Holder;
 use hawser_storage::{Headers, ReadError, TimeMatch};
 use hawser_tiering::{Aborted, Failure};
 
@@ -45,6 +46,7 @@ pub enum Waiter {
     },
     Replicas(ReplicaTask),
     Coordinators(CoordinatorTask),
+    Shares(ShareTask),
     /// The outcome is of no interest.
     Nobody,
 }
@@ -183,6 +185,43 @@ pub enum CoordinatorTask {
     },
     /// Stops waiting for this broker to answer a ping.
     EndPing(NodeId),
+    /// Answers what another broker has asked for a share group.
+    AnswerShares {
+        to: NodeId,
+        debt: Box<ShareDebt>,
+    },
+}
+
+#[derive(Debug)]
+pub enum ShareDebt {
+    Sync(Name),
+    Letters(AskId),
+    Bounds(AskId, PartitionId),
+}
+
+/// What the leaders of share groups' partitions do when one of their own waits is over.
+#[derive(Debug)]
+pub enum ShareTask {
+    /// Answers this member's ShareFetch, which has waited for its `max_wait_ms`.
+    TimeOut(Holder),
+    Queue(QueueId, QueueTask),
+    /// Stops waiting for a leader to tell its log's bounds.
+    EndInquiry(u64),
+}
+
+/// Identifies one share group's delivery of one partition, for as long as this broker has it loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueueId(pub u64);
+
+#[derive(Debug)]
+pub enum QueueTask {
+    Wake,
+    /// Takes batches to deliver.
+    Read,
+    /// Takes batches to copy into dead letters.
+    Copy,
+    /// Takes the offset of a time, at which the group starts.
+    Search,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -236,6 +275,8 @@ pub enum Outcome {
     /// Whether a transactional write may be appended, and in which transaction if its coordinator
     /// was asked.
     Admitted(Result<Option<TransactionSerial>, ErrorCode>),
+    /// A log's start offset and high watermark, if its leader has told them.
+    Bounds(Option<(Offset, Offset)>),
 }
 
 /// The write may or may not commit. The variants map to the two error codes that every client
@@ -301,6 +342,12 @@ impl From<ReplicaTask> for Waiter {
 impl From<TierTask> for Waiter {
     fn from(task: TierTask) -> Self {
         ReplicaTask::Tier(task).into()
+    }
+}
+
+impl From<ShareTask> for Waiter {
+    fn from(task: ShareTask) -> Self {
+        Self::Shares(task)
     }
 }
 

@@ -1,9 +1,12 @@
 //! The inputs that a coordinator gets with each request, and the outputs that it produces.
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{ClusterNow, LeaderEpoch, ProducerId, ProducerIdentity, TransactionSerial};
+use hawser_model::{
+    ClusterNow, LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, TransactionSerial,
+};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
+use hawser_protocol::peer::share::Synced;
 use hawser_protocol::peer::transaction::{Claim, Delivery, Ended, OpenTransaction};
 
 use crate::{Entry, Name, Settings, Workload};
@@ -39,6 +42,8 @@ pub struct Output {
     /// Transaction markers to send. Each is output again until all its partitions have committed
     /// it.
     pub deliveries: Vec<Delivery>,
+    /// The share groups and partitions whose leaders are to be told of waiting dead letters. These wait for nothing.
+    pub reminders: Vec<(Name, PartitionId)>,
 }
 
 /// Identifies a request that may have to wait for others. It gets exactly one [`Reply`], unless the
@@ -55,6 +60,7 @@ pub enum Reply {
     GrantedAfterAbort(Granted, Ended),
     /// Those of the open transactions asked about whose producer id this coordinator has issued.
     Claims(Vec<(OpenTransaction, Claim)>),
+    SharesSynced(Vec<Synced>),
     Refused(ErrorCode),
 }
 

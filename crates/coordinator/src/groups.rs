@@ -23,6 +23,8 @@ mod offsets;
 mod owner;
 mod scope;
 mod share;
+mod share_offsets;
+mod share_states;
 mod silence;
 mod unsubscribed;
 
@@ -31,6 +33,7 @@ pub use client::Client;
 pub use commit::Position;
 pub use consumer::Rejection;
 pub use offsets::{Commit, Committed, Committer};
+pub use share_states::ShareProgress;
 
 use std::collections::{BTreeMap, BTreeSet};
 

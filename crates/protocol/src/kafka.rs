@@ -17,6 +17,7 @@ mod old_commit;
 mod outgoing;
 pub mod produce;
 mod rows;
+pub mod share_fetch;
 mod versions;
 pub mod wire;
 

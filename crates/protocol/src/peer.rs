@@ -14,6 +14,7 @@ pub mod bulk_rate;
 pub mod control;
 mod frame;
 pub mod pull;
+pub mod share;
 pub mod status_query;
 mod time;
 pub mod transaction;

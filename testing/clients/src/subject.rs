@@ -25,8 +25,31 @@ impl Subject {
         }
     }
 
+    pub fn start_with_share_groups(brokers: u16) -> Result<Self> {
+        match std::env::var("AGAINST").as_deref() {
+            Ok("kafka") => Self::kafka_with_share_groups(brokers),
+            _ => Self::hawser_with(brokers, &[("broker.share_groups", "true")]),
+        }
+    }
+
+    pub fn kafka_with_share_groups(brokers: u16) -> Result<Self> {
+        let (replicas, least) = (brokers.min(3), brokers.min(2));
+        let state = [
+            format!("replication.factor={replicas}"),
+            format!("min.isr={least}"),
+            "num.partitions=3".into(),
+        ];
+        let state = state.map(|it| format!("share.coordinator.state.topic.{it}"));
+        Self::kafka_with(brokers, &state.each_ref().map(String::as_str))
+    }
+
     pub fn hawser(brokers: u16) -> Result<Self> {
+        Self::hawser_with(brokers, &[])
+    }
+
+    pub fn hawser_with(brokers: u16, settings: &[(&str, &str)]) -> Result<Self> {
         let shape = Cluster::builder().brokers(brokers).disks(DISKS);
+        let shape = settings.iter().fold(shape, |shape, (key, value)| shape.set(key, value));
         Ok(Self::Hawser(Box::new(shape.controllers(brokers.min(3)).start()?)))
     }
 
@@ -52,6 +75,13 @@ impl Subject {
 
     pub fn admin(&self) -> Admin {
         Admin::new(&self.bootstrap())
+    }
+
+    pub fn pids(&self) -> Vec<u32> {
+        match self {
+            Self::Hawser(cluster) => cluster.nodes().iter().map(|node| node.pid).collect(),
+            Self::Kafka(kafka, _) => kafka.pids().map(|(_, pid)| pid).collect(),
+        }
     }
 
     /// `kill -9`.

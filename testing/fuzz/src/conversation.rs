@@ -57,8 +57,15 @@ fn seeds() -> Vec<Vec<u8>> {
     singles.chain(conversations()).map(|parts| join(&parts)).collect()
 }
 
-pub fn conversations() -> [Vec<Vec<u8>>; 5] {
-    [classic_group(), consumer_group(), transaction(), expiring_topic(), fetch_session()]
+pub fn conversations() -> [Vec<Vec<u8>>; 6] {
+    [
+        classic_group(),
+        consumer_group(),
+        transaction(),
+        expiring_topic(),
+        fetch_session(),
+        share_session(),
+    ]
 }
 
 fn write(batch: Builder) -> Vec<u8> {
@@ -173,6 +180,27 @@ fn fetch_session() -> Vec<Vec<u8>> {
     let Response::Fetch(opened) = response_to(&frame(&open, 12)) else { unreachable!() };
     let next = open.clone().with_session_id(opened.session_id).with_session_epoch(1);
     vec![frame(&open, 12), write(batches::sample(Compression::Lz4)), frame(&next, 12)]
+}
+
+fn share_session() -> Vec<Vec<u8>> {
+    use alter_share_group_offsets_request::*;
+    use share_fetch_request::*;
+    let topic = AlterShareGroupOffsetsRequestTopic::default().with_topic_name(name());
+    let topic = topic.with_partitions(vec![Default::default()]);
+    let reset = frame(
+        &AlterShareGroupOffsetsRequest::default().with_group_id(name()).with_topics(vec![topic]),
+        0,
+    );
+    let Response::AlterShareGroupOffsets(known) = response_to(&reset) else { unreachable!() };
+    let topic = FetchTopic::default().with_topic_id(known.responses[0].topic_id);
+    let open =
+        ShareFetchRequest::default().with_group_id(Some(name())).with_member_id(Some(name()));
+    let open = open.with_max_wait_ms(500).with_max_records(9);
+    let open = open.with_topics(vec![topic.with_partitions(vec![Default::default()])]);
+    let mut next = open.clone().with_share_session_epoch(1);
+    let release = AcknowledgementBatch::default().with_acknowledge_types(vec![2]);
+    next.topics[0].partitions[0].acknowledgement_batches = vec![release];
+    vec![reset, write(batches::sample(Compression::None)), frame(&open, 2), frame(&next, 2)]
 }
 
 #[cfg(test)]

@@ -132,6 +132,25 @@ fn flink_job() -> Result<PathBuf> {
     compile("flink", &[], &jars("flink")?.join("*"))
 }
 
+/// `java` with our members of share groups, Kafka's client and Spring on its class path. Add a class.
+pub fn java_worker() -> Result<Command> {
+    java_with(&[java_worker_program()?, jars("share/java")?.join("*")])
+}
+
+fn java_worker_program() -> Result<PathBuf> {
+    compile("share/java", &[], &jars("share/java")?.join("*"))
+}
+
+/// Our member of a share group with franz-go, of a release that has its fixes to share groups.
+pub fn go_worker() -> Result<PathBuf> {
+    let folder = install_once("share/go", &files_under(&sources("share/go"))?, |folder| {
+        let mut go = go()?;
+        go.current_dir(sources("share/go")).args(["build", "-buildvcs=false", "-o"]);
+        run(go.arg(folder.join("worker")))
+    })?;
+    Ok(folder.join("worker"))
+}
+
 /// Kafka's `connect-mirror-maker.sh`.
 pub fn mirror_maker() -> Result<Command> {
     let mut java = java_with(&[kafka_class_path()?, mirror_maker_jars()?.join("*")])?;
@@ -261,6 +280,7 @@ pub fn install() -> Result<()> {
         node_path,
         token_issuer,
         go_programs,
+        go_worker,
         debezium,
         postgres,
     ];
@@ -270,7 +290,7 @@ pub fn install() -> Result<()> {
     })?;
     franz_suite()?;
     // Maven's own cache is not safe for several at once.
-    flink_job().and_then(|_| mirror_maker_jars()).map(drop)
+    flink_job().and_then(|_| java_worker_program()).and_then(|_| mirror_maker_jars()).map(drop)
 }
 
 fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {

@@ -16,6 +16,7 @@ pub fn install_once<T>(
     inputs: &[impl AsRef<Path>],
     install: impl FnOnce(&Path) -> Result<T>,
 ) -> Result<PathBuf> {
+    let name = &name.replace('/', "-");
     let _lock = lock(name)?;
     let folder = home().join(name);
     let mut hasher = DefaultHasher::new();

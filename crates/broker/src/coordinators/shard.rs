@@ -15,6 +15,7 @@ use hawser_model::metadata::Partition;
 use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::share;
 use hawser_replication::{Log, is_given_up};
 use hawser_storage::Priority;
 
@@ -250,7 +251,13 @@ impl<M: Kind> Shard<M> {
         host.work.end(workload);
         self.set_wake_timer(env, PAUSE_BETWEEN_WAKES);
 
-        let Output { entries, replies, deliveries } = out;
+        let Output { entries, replies, deliveries, reminders } = out;
+        for (group, partition) in reminders {
+            let reminder = share::Answer::LettersWait { group, partition };
+            view.leader_of(partition)
+                .into_iter()
+                .for_each(|it| env.out.send(it, reminder.clone().into()));
+        }
         for entry in &entries {
             end = append(view, host.replicas, replica_id, entry);
             self.uncommitted.add(end, entry.bytes());

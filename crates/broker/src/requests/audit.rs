@@ -53,6 +53,24 @@ pub fn note(view: &View, sender: &Connection, rights: &Rights, request: &Request
                 log(format_args!("delete offsets in the topic {topic:?} of the group {group:?}"));
             }
         }
+        RequestBody::AlterShareGroupOffsets(it) => {
+            let starts = it.topics.iter().flat_map(|topic| {
+                topic
+                    .partitions
+                    .iter()
+                    .map(|it| ((topic.topic_name.as_str(), it.partition_index), it.start_offset))
+            });
+            let starts = fmt::from_fn(|f| f.debug_map().entries(starts.clone()).finish());
+            log(format_args!("reset the share group {:?} to {starts}", it.group_id.as_str()));
+        }
+        RequestBody::DeleteShareGroupOffsets(it) => {
+            for topic in &it.topics {
+                let (topic, group) = (topic.topic_name.as_str(), it.group_id.as_str());
+                log(format_args!(
+                    "delete offsets in the topic {topic:?} of the share group {group:?}"
+                ));
+            }
+        }
         RequestBody::WriteTxnMarkers(it) => {
             for marker in &it.markers {
                 let verb = if marker.transaction_result { "commit" } else { "abort" };

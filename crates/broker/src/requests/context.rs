@@ -220,6 +220,17 @@ impl Context<'_> {
         self.replicas.read(&mut self.env, replica_id, range, query, waiter);
     }
 
+    /// Like [`Self::read`], for a waiter that is no request.
+    pub fn read_for(
+        &mut self,
+        waiter: Waiter,
+        replica_id: ReplicaId,
+        range: Range<Offset>,
+        query: Query,
+    ) {
+        self.replicas.read(&mut self.env, replica_id, range, query, waiter);
+    }
+
     pub fn find_remote_epoch(&mut self, place: usize, partition: PartitionId, epoch: LeaderEpoch) {
         let waiter = self.begin_wait(place).into();
         self.replicas.find_remote_epoch(&mut self.env, partition, epoch, waiter);

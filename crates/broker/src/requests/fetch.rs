@@ -4,6 +4,7 @@
 //! Only the partitions that have changed are examined, however many a fetch session holds.
 
 mod answer;
+mod deliverable;
 mod empty;
 mod look;
 mod memory;
@@ -31,7 +32,9 @@ use crate::event::{ConnectionId, Effect, RequestId};
 use crate::outbox::Outbox;
 use crate::waiter::{SessionKey, Waiter};
 pub use answer::Answer;
+pub use deliverable::{deliverable, offered};
 use look::Look;
+pub use look::Records;
 use partitions::{Seen, Wanted};
 pub use session::Fetches;
 use session::{EmptyBatches, Open, Reader};
@@ -43,11 +46,11 @@ const TOPIC_ID_VERSION: i16 = 13;
 /// The replica id with which Kafka's tools read from any replica.
 const DEBUGGING_REPLICA: BrokerId = BrokerId(-2);
 /// Bounds the memory that one response takes, whatever the client would accept.
-const MOST_BYTES: usize = 16 << 20;
+pub const MOST_BYTES: usize = 16 << 20;
 /// A waiting fetch counts its batches again at every commit. To bound that work, it is answered
 /// once it has this many batches, whatever its `min_bytes`.
 const ENOUGH_BATCHES: usize = 1000;
-const LONGEST_WAIT: Duration = Duration::from_secs(60);
+pub const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 /// Puts the request into its fetch session. Returns the session if the request must be answered
 /// now. Otherwise it waits there, for records or for its timer.
@@ -99,7 +102,7 @@ pub fn handle(
     Ok(is_ready.then_some(key))
 }
 
-fn bytes(claimed: i32) -> usize {
+pub fn bytes(claimed: i32) -> usize {
     claimed.try_into().unwrap_or(0)
 }
 

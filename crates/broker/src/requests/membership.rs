@@ -65,6 +65,7 @@ impl Member {
             (_, Reply::Granted(_) | Reply::GrantedAfterAbort(..) | Reply::Claims(_)) => {
                 unreachable!("only a transaction coordinator replies so")
             }
+            (_, Reply::SharesSynced(_)) => unreachable!("that reply is for a partition's leader"),
         }
     }
 }

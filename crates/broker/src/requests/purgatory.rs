@@ -14,7 +14,7 @@ use super::context::{Context, Progress};
 use super::{
     admin, describe_producers, fetch, find_coordinator, group_admin, list_offsets, listing,
     membership, metadata, offset_commit, offset_fetch, offset_for_leader_epoch, produce,
-    share_membership, transaction_admin, transactions, write_txn_markers,
+    share_membership, shares, transaction_admin, transactions, write_txn_markers,
 };
 use crate::event::{Effect, RequestId};
 use crate::metrics::WaitingRequests;
@@ -56,6 +56,9 @@ pub enum Waiting {
     DeleteRecords(Box<admin::delete_records::DeleteRecords>),
     Admin(Box<admin::Forwarded>),
     Aborts(Box<write_txn_markers::Aborts>),
+    /// A ShareFetch or a ShareAcknowledge that is being answered. One that waits for records is kept in its session.
+    Share(Box<shares::Answer>),
+    ShareOffsets(Box<shares::Description>),
     /// A response that is built, but not yet safe to send. See [`withdraw_if_unsafe`].
     Held(Box<Response>),
 }
@@ -107,11 +110,11 @@ impl Purgatory {
         for (_, entry) in &self.0 {
             *match entry.request {
                 Produce(_) => &mut counts.produce,
-                Fetch(_) => &mut counts.fetch,
+                Fetch(_) | Share(_) => &mut counts.fetch,
                 ListOffsets(_) | OffsetForLeaderEpoch(_) => &mut counts.offsets,
                 Metadata(_) | FindCoordinator(_) => &mut counts.metadata,
                 Member(_) | OffsetCommit(_) | OffsetFetch(_) | Transaction(_) | Listing(_)
-                | DeleteGroups(_) | Held(_) => &mut counts.coordinator,
+                | DeleteGroups(_) | ShareOffsets(_) | Held(_) => &mut counts.coordinator,
                 DeleteRecords(_) | Admin(_) | Aborts(_) => &mut counts.admin,
             } += 1;
         }
@@ -146,6 +149,8 @@ pub fn withdraw_if_unsafe(response: &mut Response, place: usize, outcome: Outcom
         }
         Response::ShareGroupDescribe(it) => share_membership::withdraw(&mut it.groups[place], code),
         Response::OffsetDelete(it) => *it = group_admin::refuse_offset_delete(code),
+        Response::AlterShareGroupOffsets(it) => *it = shares::refuse_alteration(code),
+        Response::DeleteShareGroupOffsets(it) => *it = shares::refuse_deletion(code),
         Response::DescribeTransactions(it) => {
             transaction_admin::withdraw(&mut it.transaction_states[place], code)
         }

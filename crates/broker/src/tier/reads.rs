@@ -86,7 +86,9 @@ impl Reads {
                 let command = Command::FindTime { manifest, range, query };
                 return self.search(env, store, command, reader.waiter);
             }
-            Query::Fetch { max_bytes, .. } | Query::Batches { max_bytes, .. } => max_bytes,
+            Query::Fetch { max_bytes, .. }
+            | Query::Batches { max_bytes, .. }
+            | Query::Deliveries { max_bytes } => max_bytes,
             Query::Headers(_) => HEADERS_READ_BYTES,
         };
         let start = (id, range.start);
@@ -202,7 +204,7 @@ impl Reader {
             Chunk { range: chunk.range.start..next.unwrap_or(chunk.range.end), batches }
         };
         let outcome = match query {
-            Query::Fetch { max_bytes, .. } => {
+            Query::Fetch { max_bytes, .. } | Query::Deliveries { max_bytes } => {
                 Outcome::ReadRemote((cut(max_bytes), aborted.to_vec()).into())
             }
             Query::Batches { max_bytes, .. } => Outcome::Read(cut(max_bytes)),

@@ -6,6 +6,7 @@
 //! current. One that was replaced, removed or left behind by a rebalance cannot move an offset.
 
 mod member_requests;
+mod share_requests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -21,6 +22,7 @@ use super::memory_size::{MemberBytes, empty_group_bytes, listed_group_bytes};
 use super::offsets::{Commit, Offsets, Stored};
 use super::owner::Owner;
 use super::scope::Scope;
+use super::share_states::ShareStates;
 use super::silence::Silence;
 use super::unsubscribed::Unsubscribed;
 use crate::memory_budget::{Account, Charge, GROUP_BYTES, OFFSET_BYTES};
@@ -42,6 +44,7 @@ pub const BUSY: ErrorCode = ErrorCode::CoordinatorLoadInProgress;
 pub struct Group {
     membership: Membership,
     offsets: Offsets,
+    share_states: ShareStates,
     unsubscribed: Unsubscribed,
     silence: Silence,
     member_bytes: MemberBytes,
@@ -73,6 +76,7 @@ impl Group {
     /// Whether the group has no state at all, and so is the same as one that does not exist.
     pub fn is_blank(&self) -> bool {
         self.offsets.is_empty()
+            && self.share_states.is_empty()
             && !self.is_being_deleted
             && self.queued_joins.0.is_empty()
             && matches!(&self.membership, Membership::Classic(group) if group.is_blank())
@@ -225,6 +229,7 @@ impl Group {
             Item::Deletion if record.is_tombstone() => self.is_being_deleted = false,
             Item::Deletion => self.is_being_deleted = record.read_empty_value().map(|()| true)?,
             Item::Silence(id) => self.silence.replay(id, record)?,
+            Item::ShareState(partition) => self.share_states.replay(partition, record)?,
             Item::Owner => self.owner.replay(record)?,
             item => self.membership.replay(item, record)?,
         }
@@ -261,6 +266,7 @@ impl Group {
     /// group's charge to the memory budget.
     pub fn settle(&mut self, scope: &mut Scope) {
         self.membership.settle(scope);
+        self.share_states.settle(scope);
         // A subscriber may come and go between two sweeps.
         if scope.has_written_group() && !self.unsubscribed.is_empty() {
             match self.membership.topics_read(scope) {
@@ -284,7 +290,8 @@ impl Group {
         if !self.is_being_deleted {
             self.owner.settle(scope, is_blank);
         }
-        let own = self.own_bytes(scope) + self.offsets.bytes(scope.group);
+        let own =
+            self.own_bytes(scope) + self.offsets.bytes(scope.group) + self.share_states.bytes();
         let members = self.work() + self.membership.subscription_bytes() + self.queued_joins.1;
         let bytes = if is_blank { 0 } else { own + members };
         scope.memory_budget.recharge(&mut self.account, self.owner.user(), bytes);
@@ -316,6 +323,8 @@ impl Group {
         let stale = Vec::from_iter(stale.map(|(key, _)| key.clone()).take(slice));
         let has_finished = stale.len() < slice;
         stale.into_iter().for_each(|key| self.erase_offset(scope, key));
+        let cluster = scope.cluster;
+        self.share_states.erase(scope, |topic| cluster.was_deleted(topic));
         scope.workload.spend(ITEM_WORK * self.offsets.count());
         if self.offsets.is_empty() && self.membership.is_vacated() {
             self.erase(scope);
@@ -340,6 +349,7 @@ impl Group {
             self.erase_offset(scope, key);
         }
         assert_eq!(self.offsets.bytes(scope.group), 0, "a deleted group's offsets take no memory");
+        self.share_states.erase(scope, |_| true);
         self.membership.erase(scope);
         if std::mem::take(&mut self.is_being_deleted) {
             scope.erase(Item::Deletion);

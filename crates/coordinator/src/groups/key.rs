@@ -3,8 +3,8 @@
 //! The types from 20,000 on are Hawser's own. Their numbers are far above Kafka's, and Kafka's readers skip
 //! the types that they do not know.
 
-use hawser_model::PartitionId;
 use hawser_model::metadata::Cluster;
+use hawser_model::{PartitionId, TopicId};
 use hawser_protocol::kafka::wire::Reader;
 
 use crate::wire::read_name;
@@ -22,6 +22,7 @@ const SILENCE: i16 = 20_002;
 const OWNER: i16 = 20_003;
 const SHARE_GROUP: i16 = 20_004;
 const SHARE_MEMBER: i16 = 20_005;
+const SHARE_STATE: i16 = 20_010;
 
 /// The part of a group that a record holds.
 #[derive(Debug)]
@@ -45,6 +46,8 @@ pub enum Item {
     /// The epoch of a share group, and the topics that it has subscribed to.
     ShareGroup,
     ShareMember(Name),
+    /// What a share group has done in this partition.
+    ShareState(PartitionId),
 }
 
 /// A partition as a key names it. A topic that is deleted and created again has the same keys.
@@ -66,7 +69,10 @@ impl TopicPartition {
 
 impl Item {
     pub fn is_of_members(&self) -> bool {
-        !matches!(self, Self::Offset(_) | Self::Deletion | Self::Silence(_) | Self::Owner)
+        !matches!(
+            self,
+            Self::Offset(_) | Self::Deletion | Self::Silence(_) | Self::Owner | Self::ShareState(_)
+        )
     }
 
     /// The record that has this item's key, and no value yet.
@@ -84,11 +90,15 @@ impl Item {
             Self::Owner => (OWNER, None),
             Self::ShareGroup => (SHARE_GROUP, None),
             Self::ShareMember(id) => (SHARE_MEMBER, Some(id)),
+            Self::ShareState(_) => (SHARE_STATE, None),
         };
         Record::tombstone(key_type, |to| {
             to.string(Some(group));
             name.into_iter().for_each(|name| to.string(Some(name)));
             if let Self::Offset(partition) = self {
+                to.i32(partition.index.cast_signed());
+            } else if let Self::ShareState(partition) = self {
+                to.i32(partition.topic.get().cast_signed());
                 to.i32(partition.index.cast_signed());
             }
         })
@@ -116,6 +126,11 @@ impl Item {
             OWNER => |_| Some(Self::Owner),
             SHARE_GROUP => |_| Some(Self::ShareGroup),
             SHARE_MEMBER => |from| read_name(from).map(Self::ShareMember),
+            SHARE_STATE => |from| {
+                let (topic, index) =
+                    (TopicId::new(from.i32()?.cast_unsigned()), from.i32()?.cast_unsigned());
+                Some(Self::ShareState(PartitionId { topic, index }))
+            },
             other => return Err(Unreadable::Type(other)),
         };
         record.read_key(|from| Some((read_name(from)?, read_item(from)?)))

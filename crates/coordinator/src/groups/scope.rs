@@ -7,7 +7,8 @@
 //! they go ahead of that entry in batches of a bounded size.
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{ClusterNow, Instant, LeaderEpoch};
+use hawser_model::{ClusterNow, Instant, LeaderEpoch, PartitionId};
+use hawser_protocol::peer::share::StateEpoch;
 use uuid::Uuid;
 
 use super::key::Item;
@@ -107,7 +108,7 @@ impl<'a> Scope<'a> {
     pub fn erase(&mut self, item: Item) {
         self.has_written_members |= item.is_of_members();
         let tombstone = item.key(self.group);
-        if !matches!(item, Item::Offset(_)) {
+        if !matches!(item, Item::Offset(_) | Item::ShareState(_)) {
             return self.records.push(tombstone);
         }
         let (tombstones, bytes) = &mut self.tombstones;
@@ -158,6 +159,15 @@ impl<'a> Scope<'a> {
         *self.member_ids_issued = self.member_ids_issued.wrapping_add(1);
         let serial = u64::from(self.epoch.get()) << 32 | u64::from(*self.member_ids_issued);
         Uuid::from_u64_pair(self.now.latest.get().unsigned_abs(), serial)
+    }
+
+    pub fn new_state_epoch(&mut self) -> StateEpoch {
+        *self.member_ids_issued = self.member_ids_issued.wrapping_add(1);
+        StateEpoch { coordinator_epoch: self.epoch, serial: (*self.member_ids_issued).into() }
+    }
+
+    pub fn remind_of_letters(&mut self, partition: PartitionId) {
+        self.out.reminders.push((self.group.clone(), partition));
     }
 
     pub fn finish(mut self) {

@@ -9,6 +9,7 @@ mod migration;
 mod offsets;
 mod records;
 mod share;
+mod share_states;
 mod silence;
 mod stage;
 mod transactions;

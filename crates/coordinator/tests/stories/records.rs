@@ -16,6 +16,7 @@ use crate::classic::{self, GROUP};
 use crate::consumer;
 use crate::offsets::{CLIENT, NOBODY, producer};
 use crate::share::Worker;
+use crate::share_states::life_of_a_share_state;
 use crate::stage::{DAY, SECOND, at};
 use crate::transactions::{end, under_way};
 
@@ -95,6 +96,7 @@ fn the_bytes_of_every_type_of_record_are_as_they_were() {
     for (name, log) in [
         ("consumer-offsets", life_of_a_group()),
         ("share-members", life_of_a_share_group()),
+        ("share-state", life_of_a_share_state()),
         ("transaction-state", life_of_a_transactional_id()),
     ] {
         let batches = log.iter().flat_map(|entry| entry.to_batch(Default::default()).body);
@@ -181,6 +183,7 @@ proptest! {
     fn no_record_makes_a_replay_panic(which: Index, part in 0..3_usize, place: Index, byte: Option<u8>) {
         _ = replay::<Groups>(mangled(&life_of_a_group(), which, part, place, byte));
         _ = replay::<Groups>(mangled(&life_of_a_share_group(), which, part, place, byte));
+        _ = replay::<Groups>(mangled(&life_of_a_share_state(), which, part, place, byte));
         _ = replay::<Transactions>(mangled(&life_of_a_transactional_id(), which, part, place, byte));
     }
 }

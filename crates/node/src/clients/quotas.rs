@@ -121,7 +121,9 @@ impl Meter<'_> {
         let MeterState { quotas, applied_quotas, .. } = state.as_deref()?;
         let bytes = match key {
             Some(ApiKey::Produce) => applied_quotas[QuotaKind::ProducedBytes as usize],
-            Some(ApiKey::Fetch) => applied_quotas[QuotaKind::FetchedBytes as usize],
+            Some(ApiKey::Fetch | ApiKey::ShareFetch) => {
+                applied_quotas[QuotaKind::FetchedBytes as usize]
+            }
             _ => None,
         };
         let ends = [bytes, applied_quotas[QuotaKind::Requests as usize]]
@@ -138,19 +140,14 @@ impl Meter<'_> {
 
     pub fn charge_request(&self, request: &mut Request, frame_bytes: usize) {
         self.spend(QuotaKind::Requests, 1);
-        match &mut request.body {
-            RequestBody::Produce(_) => _ = self.spend(QuotaKind::ProducedBytes, frame_bytes),
-            RequestBody::Fetch(fetch) => {
-                // Fetch one second's worth at a time, so that a consumer is slowed down and not
-                // stopped for long.
-                if let Some(AppliedQuota { per_second, .. }) =
-                    self.spend(QuotaKind::FetchedBytes, 0)
-                {
-                    fetch.max_bytes =
-                        fetch.max_bytes.min(per_second.get().try_into().unwrap_or(i32::MAX));
-                }
-            }
-            _ => {}
+        if let RequestBody::Produce(_) = request.body {
+            self.spend(QuotaKind::ProducedBytes, frame_bytes);
+        } else if let Some(max_bytes) = request.body.max_bytes_mut()
+            && let Some(AppliedQuota { per_second, .. }) = self.spend(QuotaKind::FetchedBytes, 0)
+        {
+            // Fetch one second's worth at a time, so that a consumer is slowed down and not
+            // stopped for long.
+            *max_bytes = (*max_bytes).min(per_second.get().try_into().unwrap_or(i32::MAX));
         }
     }
 
@@ -165,6 +162,9 @@ impl Meter<'_> {
                 (self.applied_quota(QuotaKind::ProducedBytes), &mut it.throttle)
             }
             Response::Fetch(it) => {
+                (self.spend(QuotaKind::FetchedBytes, it.record_bytes()), &mut it.throttle)
+            }
+            Response::ShareFetch(it) => {
                 (self.spend(QuotaKind::FetchedBytes, it.record_bytes()), &mut it.throttle)
             }
             _ => return,

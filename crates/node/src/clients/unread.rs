@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use hawser_protocol::kafka::{Request, RequestBody, Response};
+use hawser_protocol::kafka::{Request, Response};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -55,8 +55,8 @@ impl Unread {
     /// Lowers a Fetch's `max_bytes`, so that the broker does not read more than the response could
     /// keep.
     pub fn restrain(&self, request: &mut Request) {
-        if let RequestBody::Fetch(fetch) = &mut request.body {
-            fetch.max_bytes = fetch.max_bytes.min(self.share().try_into().unwrap_or(i32::MAX));
+        if let Some(max_bytes) = request.body.max_bytes_mut() {
+            *max_bytes = (*max_bytes).min(self.share().try_into().unwrap_or(i32::MAX));
         }
     }
 
@@ -88,6 +88,7 @@ impl Unread {
                 return Ok((body.len(), Some(held.ok_or(OverBudget)?)));
             }
             Response::Encoded(body) => body.len(),
+            Response::ShareFetch(fetch) => fetch.record_bytes(),
             Response::Produce(produce) => produce.memory_bytes(),
             _ => 0,
         };

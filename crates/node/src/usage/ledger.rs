@@ -60,7 +60,7 @@ impl Tab<'_> {
     /// A Produce counts as a request to the first of its topics.
     pub fn charge_request(&self, request: &Request) {
         let client_id = cut(request.header.client_id.as_deref().unwrap_or_default());
-        if let RequestBody::Fetch(_) = request.body {
+        if let RequestBody::Fetch(_) | RequestBody::ShareFetch(_) = request.body {
             client_id.clone_into(&mut self.client_id.lock());
         }
         let mut requests = 1;
@@ -77,12 +77,26 @@ impl Tab<'_> {
     }
 
     pub fn charge_answer(&self, response: &Response) {
-        let Response::Fetch(fetched) = response else { return };
-        for run in fetched.partitions.chunk_by(|a, b| a.topic == b.topic) {
-            let bytes_out = run.iter().map(|it| it.size() as u64).sum();
+        match response {
+            Response::Fetch(it) => self.charge_rows(&it.partitions, |it| &it.topic, |it| it.size()),
+            Response::ShareFetch(it) => {
+                self.charge_rows(&it.partitions, |it| &it.topic, |it| it.size())
+            }
+            _ => {}
+        }
+    }
+
+    fn charge_rows<R>(
+        &self,
+        rows: &[R],
+        topic: impl Fn(&R) -> &TopicRef,
+        size: impl Fn(&R) -> usize,
+    ) {
+        for run in rows.chunk_by(|a, b| topic(a) == topic(b)) {
+            let bytes_out = run.iter().map(|it| size(it) as u64).sum();
             if bytes_out > 0 {
                 let load = Load { bytes_out, ..Load::default() };
-                self.add(&self.client_id.lock(), Some(&run[0].topic), load);
+                self.add(&self.client_id.lock(), Some(topic(&run[0])), load);
             }
         }
     }

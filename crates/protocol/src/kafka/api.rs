@@ -12,7 +12,7 @@ use kafka_protocol::messages::{self as m, ApiKey};
 
 use super::codec::{Decode, Encode, LENGTH_BYTES, framed};
 use super::outgoing::Outgoing;
-use super::{Header, Malformed, Unencodable, fetch, produce};
+use super::{Header, Malformed, Unencodable, fetch, produce, share_fetch};
 
 /// Response headers of this version and later end in tagged fields.
 const FLEXIBLE_RESPONSE_HEADER: i16 = 1;
@@ -138,7 +138,7 @@ served! {
         m::DescribeTopicPartitionsRequest => m::DescribeTopicPartitionsResponse;
     ShareGroupHeartbeat 1..=1, m::ShareGroupHeartbeatRequest => m::ShareGroupHeartbeatResponse;
     ShareGroupDescribe 1..=1, m::ShareGroupDescribeRequest => m::ShareGroupDescribeResponse;
-    ShareFetch 1..=2, m::ShareFetchRequest => m::ShareFetchResponse;
+    ShareFetch 1..=2, m::ShareFetchRequest => share_fetch::Response;
     ShareAcknowledge 1..=2, m::ShareAcknowledgeRequest => m::ShareAcknowledgeResponse;
     DescribeShareGroupOffsets 0..=1,
         m::DescribeShareGroupOffsetsRequest => m::DescribeShareGroupOffsetsResponse;
@@ -177,6 +177,17 @@ pub fn must_await(earlier: ApiKey, later: ApiKey) -> bool {
     !matches!((earlier, later), (Produce, Produce) | (Fetch | ApiVersions, _) | (_, ApiVersions))
 }
 
+impl RequestBody {
+    /// The limit on the response's size, if it is a fetch of either kind.
+    pub fn max_bytes_mut(&mut self) -> Option<&mut i32> {
+        match self {
+            Self::Fetch(it) => Some(&mut it.max_bytes),
+            Self::ShareFetch(it) => Some(&mut it.max_bytes),
+            _ => None,
+        }
+    }
+}
+
 impl Response {
     /// Appends the frame that answers `request`: nothing for `Silence`, `HangUp`, or on error.
     pub fn encode(&self, request: &Header, out: &mut BytesMut) -> Result<(), Unencodable> {
@@ -190,7 +201,7 @@ impl Response {
     pub fn encode_shared(&self, request: &Header, out: &mut Outgoing) -> Result<(), Unencodable> {
         let is_large =
             matches!(self, Self::Encoded(body) if body.len() >= fetch::LEAST_SHARED_BYTES);
-        if !is_large && !matches!(self, Self::Fetch(_)) {
+        if !is_large && !matches!(self, Self::Fetch(_) | Self::ShareFetch(_)) {
             return self.encode(request, &mut out.last);
         }
         let (start, mut left_out) = (out.remaining(), Vec::new());
@@ -199,6 +210,7 @@ impl Response {
         let version = write_header(request, &mut out.last);
         match self {
             Self::Fetch(fetch) => fetch.write(version, &mut out.last, Some(&mut left_out)),
+            Self::ShareFetch(fetch) => fetch.write(&mut out.last, Some(&mut left_out)),
             _ => left_out.push((out.last.len(), self.encode_body(version)?)),
         }
         let left_out_bytes: usize = left_out.iter().map(|(_, body)| body.len()).sum();

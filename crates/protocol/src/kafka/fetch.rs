@@ -157,8 +157,27 @@ impl Response {
     }
 }
 
+/// Never null, even beside an error: librdkafka cannot read that.
+#[inline]
+pub(super) fn write_batches(
+    writer: &mut Writer,
+    batches: &[Batch],
+    mut left_out: Option<&mut LeftOut>,
+) {
+    writer.length(Some(batches.iter().map(Batch::size).sum()));
+    for batch in batches {
+        match left_out.as_mut().filter(|_| batch.body.len() >= LEAST_SHARED_BYTES) {
+            Some(left_out) => {
+                writer.out.extend_from_slice(&batch.prefix());
+                left_out.push((writer.out.len(), batch.body.clone()));
+            }
+            None => batch.write(writer.out),
+        }
+    }
+}
+
 impl PartitionResult {
-    fn write(&self, version: i16, writer: &mut Writer, mut left_out: Option<&mut LeftOut>) {
+    fn write(&self, version: i16, writer: &mut Writer, left_out: Option<&mut LeftOut>) {
         let fetched = self.result.as_ref().ok();
         let bounds = fetched.map(|fetched| fetched.bounds);
         writer.i32(self.index);
@@ -180,17 +199,7 @@ impl PartitionResult {
             writer.i32(fetched.and_then(|fetched| fetched.read_from).map_or(-1, NodeId::to_wire));
         }
 
-        // Never null, even beside an error: librdkafka cannot read that.
-        writer.length(Some(self.size()));
-        for batch in self.batches() {
-            match left_out.as_mut().filter(|_| batch.body.len() >= LEAST_SHARED_BYTES) {
-                Some(left_out) => {
-                    writer.out.extend_from_slice(&batch.prefix());
-                    left_out.push((writer.out.len(), batch.body.clone()));
-                }
-                None => batch.write(writer.out),
-            }
-        }
+        write_batches(writer, self.batches(), left_out);
         match fetched.filter(|_| writer.flexible) {
             Some(it) if it.marked_from > Offset::ZERO || !it.append_times.is_empty() => {
                 writer.out.extend_from_slice(&[4]);

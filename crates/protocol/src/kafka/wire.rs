@@ -220,16 +220,15 @@ impl Writer<'_> {
         if hints.is_empty() {
             return self.no_tags();
         }
-        self.only_tag(0, |field| {
-            field.length(Some(hints.len()));
-            for hint in hints {
-                field.i32(hint.node.to_wire());
-                field.string(Some(&hint.address.host));
-                field.i32(hint.address.port.into());
-                field.string(hint.rack.as_deref());
-                field.no_tags();
-            }
-        });
+        self.only_tag(0, |field| field.array(hints, Writer::endpoint));
+    }
+
+    pub fn endpoint(&mut self, hint: &LeaderHint) {
+        self.i32(hint.node.to_wire());
+        self.string(Some(&hint.address.host));
+        self.i32(hint.address.port.into());
+        self.string(hint.rack.as_deref());
+        self.no_tags();
     }
 
     /// Ends a structure with one tagged field.

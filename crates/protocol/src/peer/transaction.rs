@@ -14,6 +14,7 @@ use hawser_model::{
 use serde::{Deserialize, Serialize};
 
 use super::ask_id::AskId;
+use super::share;
 use crate::batch::Outcome;
 
 #[derive(Clone, Debug)]
@@ -37,6 +38,9 @@ pub enum Message {
     Hint(Hint),
     /// Goes ahead of the answer about this open transaction, if its producer has aborted an earlier one.
     LastAbort(ProducerIdentity, TransactionSerial, Ended),
+    /// These are for share groups, and go around a broken link as the others do.
+    ShareRequest(share::Request),
+    ShareAnswer(share::Answer),
 }
 
 /// The end of a transaction. Its requests were all sent before that, however late they arrive.
@@ -159,6 +163,18 @@ impl From<Message> for super::Message {
     }
 }
 
+impl From<share::Request> for super::Message {
+    fn from(request: share::Request) -> Self {
+        Message::ShareRequest(request).into()
+    }
+}
+
+impl From<share::Answer> for super::Message {
+    fn from(answer: share::Answer) -> Self {
+        Message::ShareAnswer(answer).into()
+    }
+}
+
 hawser_format::schema! {
     enum Message {
         0 AddPartitions(id: AskId, partitions: AddPartitions),
@@ -169,6 +185,8 @@ hawser_format::schema! {
         12 OwnersFound(id: AskId, index: u32, claims: Vec<(OpenTransaction, Claim)>),
         20 Hint(hint: Hint) [since 5],
         21 LastAbort(producer: ProducerIdentity, open: TransactionSerial, abort: Ended) [since 5],
+        40 ShareRequest(request: share::Request) [since 6],
+        41 ShareAnswer(answer: share::Answer) [since 6],
     }
     struct Ended { 0 serial: TransactionSerial, 1 at: Timestamp }
     enum Hint {

@@ -19,6 +19,7 @@ mod quotas;
 mod requests;
 mod scenarios;
 mod sequences;
+mod share_groups;
 mod streams;
 mod tiering;
 mod tools;

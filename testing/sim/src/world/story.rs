@@ -63,8 +63,17 @@ impl Sim {
         brokers: [NodeId; N],
         settings: &[(&'static str, &str)],
     ) -> PartitionId {
-        let settings = settings.iter().map(|(name, value)| (*name, (*value).to_owned())).collect();
         let name = format!("topic-{}", self.cluster().next_topic());
+        self.create_named_partition(name, brokers, settings)
+    }
+
+    pub fn create_named_partition<const N: usize>(
+        &mut self,
+        name: String,
+        brokers: [NodeId; N],
+        settings: &[(&'static str, &str)],
+    ) -> PartitionId {
+        let settings = settings.iter().map(|(name, value)| (*name, (*value).to_owned())).collect();
         self.create(TopicPlan { name, brokers: brokers.into(), settings, ..TopicPlan::default() })
     }
 

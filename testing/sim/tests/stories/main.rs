@@ -51,6 +51,7 @@ mod retries;
 mod salvage;
 mod second_salvage;
 mod sequences;
+mod shares;
 mod sieges;
 mod skipped_transactions;
 mod skips;

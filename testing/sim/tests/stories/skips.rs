@@ -20,7 +20,7 @@ use crate::unclean::elect_unclean;
 use crate::witnesses::back_up_unnoticed;
 
 /// After a blackout, only [`A`] still has the partition, and the operator says that it may be old.
-fn leave_one_survivor(sim: &mut Sim, id: PartitionId) {
+pub fn leave_one_survivor(sim: &mut Sim, id: PartitionId) {
     let disks = [B, C].map(|node| sim.disk_holding(id, node));
     sim.kill(A, Blackout);
     disks.into_iter().for_each(|disk| sim.wipe(disk));

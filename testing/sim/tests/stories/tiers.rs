@@ -5,6 +5,7 @@ mod configs;
 mod expiry;
 mod losses;
 mod reads;
+mod shares;
 mod uploads;
 
 use hawser_model::Offset;

@@ -164,7 +164,7 @@ fn look_at(
             cx.replicas().note_read_of_follower(cx.view.now());
             let has_it = (log.earliest()..=log.end()).contains(&offset) && log.is_complete();
             return has_it
-                .then(|| from(cx.view, offset, named, replica_id, log, reader))
+                .then(|| from(cx.view, offset, named, replica_id, log, reader.into()))
                 .ok_or(code);
         }
     };
@@ -180,19 +180,34 @@ fn look_at(
             Fetched { bounds: log.bounds(), read_from: Some(nearer), ..Fetched::default() };
         return Ok(Look::Now(Ok(redirect)));
     }
-    Ok(match from(cx.view, offset, named, leading.replica_id, log, reader) {
+    Ok(match from(cx.view, offset, named, leading.replica_id, log, reader.into()) {
         Look::Nothing { .. } if !leading.leader.knows_high_watermark(log) => Look::NotYet(named.id),
         look => look,
     })
 }
 
-fn from(
+/// What decides which records a reader is offered. The fields are those of [`Reader`].
+#[derive(Clone, Copy)]
+pub struct Wishes {
+    pub committed_only: bool,
+    pub shuns_torn: bool,
+    pub is_mirror: bool,
+    pub empty_batches: EmptyBatches,
+}
+
+impl From<&Reader> for Wishes {
+    fn from(&Reader { committed_only, shuns_torn, is_mirror, empty_batches, .. }: &Reader) -> Self {
+        Self { committed_only, shuns_torn, is_mirror, empty_batches }
+    }
+}
+
+pub fn from(
     view: &View,
     offset: Offset,
     named: Named,
     replica_id: ReplicaId,
     log: &Log,
-    reader: &Reader,
+    reader: Wishes,
 ) -> Look {
     let (partition, bounds) = (named.id, log.bounds());
     let settled_end = if reader.is_mirror { named.partition.marked_from() } else { Offset::ZERO };

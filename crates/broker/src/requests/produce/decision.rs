@@ -36,7 +36,7 @@ pub fn decide(
 ) -> Result<(ReplicaId, ControlFlow<Found, Decision>), ErrorCode> {
     named.check_open_to_clients()?;
     let Some((stamp, attempt)) = origin.stamp.zip(origin.attempt.as_ref()) else {
-        check_against_topic(batch, named)?;
+        named.check_batch(batch)?;
         let leading = cx.leading(named.partition)?;
         return check_writable(cx, leading, batch)
             .map(|()| (leading.replica_id, Continue(Decision::Append)));
@@ -90,7 +90,7 @@ pub fn decide(
         missing: Missing::Unexplained,
         inherited: None,
         obstacle: check_writable(cx, leading, batch).err().map(Decision::Refuse),
-        forbidden: check_against_topic(batch, named).err(),
+        forbidden: named.check_batch(batch).err(),
         bypasses_transaction: batch.contents.kind == Kind::Plain && log.in_transaction(stamp.id),
     };
     if verdict != Verdict::Next {
@@ -161,15 +161,5 @@ fn explain_missing(
         Missing::Rejected
     } else {
         Missing::Unexplained
-    }
-}
-
-fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {
-    if batch.size() > topic.settings.max_batch_bytes as usize {
-        Err(ErrorCode::MessageTooLarge)
-    } else if topic.settings.cleanup.compact && !batch.keyless.is_empty() {
-        Err(ErrorCode::InvalidRecord)
-    } else {
-        batch.objection.map_or(Ok(()), Err)
     }
 }

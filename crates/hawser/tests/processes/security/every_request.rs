@@ -8,8 +8,8 @@ use std::io::{Read, Write};
 use anyhow::Result;
 use hawser_model::metadata::Operation::*;
 use hawser_model::metadata::Permission;
+use hawser_protocol::kafka::SERVED;
 use hawser_protocol::kafka::messages::*;
-use hawser_protocol::kafka::{SERVED, is_of_share_groups};
 
 use super::walk::Walk;
 use super::{
@@ -41,8 +41,7 @@ fn every_request_takes_just_the_rights_that_are_named_here() -> Result<()> {
     transactions(&mut walk)?;
     operations(&mut walk)?;
     users(&mut walk)?;
-    // Those that come after ShareGroupDescribe close the connection.
-    walk.walked.extend(SERVED.iter().filter(|it| is_of_share_groups(it.0)).map(|it| it.0 as i16));
+    shares(&mut walk, locked.log_in("admin")?, &scans)?;
     let forgotten: Vec<_> =
         SERVED.iter().filter(|it| !walk.walked.contains(&(it.0 as i16))).collect();
     assert!(forgotten.is_empty(), "say here which rights these need: {forgotten:?}");
@@ -261,6 +260,63 @@ fn offsets(walk: &mut Walk, scans: &Topic) -> Result<()> {
             partitions: vec![Default::default()]
         });
         with!(OffsetDeleteRequest { group_id: name("g"), topics: vec![topic] })
+    })
+}
+
+fn shares(walk: &mut Walk, opener: Connection, scans: &Topic) -> Result<()> {
+    use {
+        alter_share_group_offsets_request::*, delete_share_group_offsets_request::*,
+        describe_share_group_offsets_request::*,
+    };
+    let (group, member) = (|| Some(name("s")), || Some(name("m")));
+    let reader = [on_group(Read, "s"), on_topic(Read, "scans")];
+    let fetch = |_| {
+        let topic = with!(share_fetch_request::FetchTopic {
+            topic_id: scans.topic_id,
+            partitions: vec![Default::default()]
+        });
+        with!(ShareFetchRequest { group_id: group(), member_id: member(), topics: vec![topic] })
+    };
+    walk.check(&reader, fetch)?;
+    // Each closes a session that is opened for it.
+    let opener = std::cell::RefCell::new(opener);
+    walk.check(&reader, |_| {
+        opener.borrow_mut().call(&fetch(1), 1).unwrap();
+        let partition = with!(share_acknowledge_request::AcknowledgePartition {
+            acknowledgement_batches: vec![Default::default()]
+        });
+        let topic = with!(share_acknowledge_request::AcknowledgeTopic {
+            topic_id: scans.topic_id,
+            partitions: vec![partition]
+        });
+        with!(ShareAcknowledgeRequest {
+            group_id: group(),
+            member_id: member(),
+            share_session_epoch: -1,
+            topics: vec![topic]
+        })
+    })?;
+    walk.check(&reader, |_| {
+        let topic = with!(AlterShareGroupOffsetsRequestTopic {
+            topic_name: name("scans"),
+            partitions: vec![Default::default()]
+        });
+        with!(AlterShareGroupOffsetsRequest { group_id: name("s"), topics: vec![topic] })
+    })?;
+    walk.check(&[on_group(Describe, "s"), on_topic(Describe, "scans")], |_| {
+        let topic = with!(DescribeShareGroupOffsetsRequestTopic {
+            topic_name: name("scans"),
+            partitions: vec![0]
+        });
+        let group = with!(DescribeShareGroupOffsetsRequestGroup {
+            group_id: name("s"),
+            topics: Some(vec![topic])
+        });
+        with!(DescribeShareGroupOffsetsRequest { groups: vec![group] })
+    })?;
+    walk.check(&[on_group(Delete, "s"), on_topic(Read, "scans")], |_| {
+        let topic = with!(DeleteShareGroupOffsetsRequestTopic { topic_name: name("scans") });
+        with!(DeleteShareGroupOffsetsRequest { group_id: name("s"), topics: vec![topic] })
     })
 }
 

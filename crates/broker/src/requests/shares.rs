@@ -1,0 +1,249 @@
+//! ShareFetch and ShareAcknowledge, at the leader of the partitions that they name.
+//!
+//! A [*queue*](queue) is one group's delivery of one partition, during one leader epoch. The group's coordinator
+//! stores its state. A member's [session](sessions) lists the partitions that it fetches from.
+//!
+//! # Invariant
+//!
+//! A response that confirms an acknowledgement or delivers a record leaves only once the coordinator has
+//! committed the queue's state as it was after that request. That one wait makes acknowledgements durable,
+//! and shows that no later leader and no reset had taken the state over.
+
+mod answer;
+mod call;
+mod home;
+mod letters;
+mod link;
+mod offsets;
+mod queue;
+mod queues;
+mod reading;
+mod sessions;
+mod start;
+
+use std::collections::VecDeque;
+
+use hawser_access::Operation::Read;
+use hawser_access::{Resource, Rights};
+use hawser_model::PartitionId;
+use hawser_protocol::kafka::share_fetch::Failure;
+use hawser_protocol::kafka::{ErrorCode, TopicRef};
+use hawser_protocol::peer::share;
+use hawser_share::Holder;
+
+use super::context::Context;
+use crate::event::{ConnectionId, RequestId};
+use crate::outbox::Outbox;
+use crate::waiter::{Outcome, QueueId, ShareTask};
+pub use answer::Answer;
+pub use call::Call;
+use call::{CLOSING_EPOCH, Key, OPENING_EPOCH, Wish};
+pub use offsets::{Description, alter_offsets, delete_offsets, refuse_alteration, refuse_deletion};
+use queue::Budget;
+use queues::Queues;
+use sessions::{Open, Session, Sessions};
+
+#[derive(Default)]
+pub struct Shares {
+    sessions: Sessions,
+    queues: Queues,
+    /// Their connections have closed, and their records are yet to be released.
+    lost: Vec<Session>,
+    /// The members to try next, each with the queue that may have records for it. Without one, its queue has ended.
+    turns: VecDeque<(Holder, Option<QueueId>)>,
+    bounds: offsets::Inquiries,
+}
+
+impl Shares {
+    /// Returns the answers that can be begun now: this request's, unless it waits for records, and before it that
+    /// of a request which it displaces.
+    pub fn serve(&mut self, cx: &mut Context, rights: &Rights, call: Call) -> [Option<Answer>; 2] {
+        let mut answer = Answer::new(&call);
+        let holder = match self.enter(cx, rights, &call) {
+            Ok(holder) => holder,
+            Err(failure) => return [None, Some(answer.refuse(failure, call.wish))],
+        };
+        let session = self.sessions.get(holder);
+        let displaced = session.open.take().map(|it| it.give_up(cx.out()));
+        let config = cx.view.share_config(&session.group);
+        answer.begin_for(holder, config.lock_duration);
+        if call.epoch == OPENING_EPOCH {
+            self.sessions.forget_all(holder).for_each(|it| self.queues.leave(cx, it, holder));
+        }
+        let listed = call.partitions.iter().map(|it| it.0).filter(|_| call.is_fetch);
+        for queue in self.sessions.edit(holder, listed, &call.forgotten) {
+            self.queues.leave(cx, queue, holder);
+        }
+
+        for (key, acknowledgements) in call.partitions {
+            let Some(acknowledgements) = acknowledgements else { continue };
+            let result = find(cx, rights, key).map_err(|code| (code, None)).and_then(|partition| {
+                let by = (&call.group, holder);
+                self.queues.acknowledge(cx, (partition, by), &config, &acknowledgements?)
+            });
+            answer.note_acknowledgement(cx.view, key, result);
+        }
+        if call.epoch == CLOSING_EPOCH {
+            let session = self.sessions.close(holder);
+            self.queues.release(cx, holder, session.queues());
+            return [displaced, Some(answer)];
+        }
+        let Some(wish) = call.wish else { return [displaced, Some(answer)] };
+        self.fill(cx, rights, &mut answer, wish, wish.wait.is_zero());
+        // Acknowledgements are answered as soon as they are stored. The member then asks again.
+        if answer.has_news() || wish.wait.is_zero() {
+            return [displaced, Some(answer)];
+        }
+        let due = cx.view.now() + wish.wait;
+        let timer = cx.out().set_timer(due, ShareTask::TimeOut(holder));
+        self.sessions.get(holder).open = Some(Open { answer, wish, timer });
+        [displaced, None]
+    }
+
+    fn enter(&mut self, cx: &Context, rights: &Rights, call: &Call) -> Result<Holder, Failure> {
+        call.check()?;
+        rights.check(Read, Resource::Group(&call.group)).map_err(|code| (code, None))?;
+        self.sessions.enter(call, cx.view.config.settings.coordinator.share.max_sessions)
+    }
+
+    /// Acquires records from the session's partitions, which take turns at being first.
+    fn fill(
+        &mut self,
+        cx: &mut Context,
+        rights: &Rights,
+        answer: &mut Answer,
+        wish: Wish,
+        takes_any: bool,
+    ) {
+        let (holder, queues) = (answer.holder(), &mut self.queues);
+        let session = self.sessions.get(holder);
+        let config = cx.view.share_config(&session.group);
+        let (mut served_last, mut joined) = (Vec::new(), Vec::new());
+        for (&key, place) in &mut session.places {
+            let by = (&session.group, holder);
+            match find(cx, rights, key).map(|partition| queues.join(cx, partition, by)) {
+                Ok(queue) => {
+                    *place = Some(queue);
+                    let is_due = key > session.first_served;
+                    if is_due { &mut joined } else { &mut served_last }.push((key, queue));
+                }
+                Err(code) => answer.note_refusal(cx.view, key, code),
+            }
+        }
+        joined.append(&mut served_last);
+        let offered =
+            joined.iter().map(|it| queues.offered_bytes(cx, it.1, &config, wish.min_bytes));
+        if !takes_any
+            && wish.min_bytes > 1
+            && offered.fold(0, usize::saturating_add) < wish.min_bytes
+        {
+            return;
+        }
+        let mut budget = Budget::of(wish);
+        for (key, queue) in joined {
+            let is_first = budget.is_whole();
+            if let Some(records) = queues.acquire(cx, queue, holder, &config, &mut budget) {
+                session.first_served = if is_first { key } else { session.first_served };
+                session.note_acquisition(queue, |it| queues.has(it));
+                answer.note_records(key, queue, records);
+            }
+        }
+    }
+
+    /// The request of a member that waits for records.
+    pub fn waiting(&self, holder: Holder) -> Option<RequestId> {
+        Some(self.sessions.find(holder)?.open.as_ref()?.answer.id)
+    }
+
+    /// Tries a request that waits for records. Without `rights`, its client may have no answer.
+    pub fn retry(
+        &mut self,
+        cx: &mut Context,
+        holder: Holder,
+        rights: Option<&Rights>,
+        is_overdue: bool,
+    ) -> Option<Answer> {
+        let session = self.sessions.get(holder);
+        let mut open = session.open.take()?;
+        match rights.map(|it| (it, it.check(Read, Resource::Group(&session.group)))) {
+            None => return Some(open.give_up(cx.out())),
+            Some((_, Err(code))) => return Some(open.give_up(cx.out()).refuse((code, None), None)),
+            Some((rights, _)) => self.fill(cx, rights, &mut open.answer, open.wish, is_overdue),
+        }
+        if is_overdue || open.answer.has_news() {
+            return Some(open.give_up(cx.out()));
+        }
+        self.sessions.get(holder).open = Some(open);
+        None
+    }
+
+    /// Ends a step's work, and stops at each member whose waiting request is worth another try.
+    pub fn settle(&mut self, cx: &mut Context) -> Option<Holder> {
+        for session in self.lost.drain(..) {
+            self.queues.release(cx, session.holder, session.queues());
+        }
+        loop {
+            while let Some((holder, queue)) = self.turns.pop_front() {
+                if self.waiting(holder).is_some()
+                    && queue.is_none_or(|it| self.queues.give_turn(cx, it, holder))
+                {
+                    return Some(holder);
+                }
+            }
+            if !self.queues.review_next(cx, &mut self.turns) {
+                self.queues.send(cx);
+                return None;
+            }
+        }
+    }
+
+    /// Whether there is nothing to wake or to settle, as on a broker that no share group uses.
+    pub fn is_idle(&self) -> bool {
+        self.queues.is_empty() && self.turns.is_empty() && self.lost.is_empty()
+    }
+
+    pub fn wake(&mut self, partition: PartitionId) {
+        self.queues.wake(partition);
+    }
+
+    pub fn disconnect(&mut self, out: &mut Outbox, connection: ConnectionId) {
+        for holder in self.sessions.of_connection(connection) {
+            let mut session = self.sessions.close(holder);
+            session.open.take().into_iter().for_each(|it| it.give_up(out).send_empty(out));
+            self.lost.push(session);
+        }
+    }
+
+    pub fn resume(&mut self, cx: &mut Context, task: ShareTask, outcome: Outcome) {
+        match task {
+            ShareTask::TimeOut(_) => {
+                unreachable!("a request is answered where its rights are known")
+            }
+            ShareTask::Queue(id, task) => self.queues.resume(cx, id, task, outcome),
+            ShareTask::EndInquiry(serial) => self.bounds.end(cx.out(), serial, None),
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, answer: share::Answer) {
+        use share::Answer::*;
+        match answer {
+            Synced { group, results } => {
+                results.into_iter().for_each(|it| self.queues.take_verdict(cx, &group, it))
+            }
+            Letters { id, .. } | Bounds { id, .. } if id.boot != cx.view.config.boot => {}
+            Letters { id, code } => self.queues.take_receipt(cx, id.serial, code),
+            Bounds { id, bounds } => self.bounds.end(cx.out(), id.serial, bounds),
+            LettersWait { group, partition } => self.queues.open_for_letters(cx, partition, &group),
+        }
+    }
+
+    pub fn open_requests(&self) -> u64 {
+        self.sessions.open_requests()
+    }
+}
+
+/// A partition that the client may read, and that this broker leads.
+fn find(cx: &Context, rights: &Rights, (topic, index): Key) -> Result<PartitionId, ErrorCode> {
+    let named = cx.view.find_for(rights, Read, &TopicRef::Id(topic), index)?;
+    cx.leading(named.partition).map(|_| named.id)
+}

@@ -1,0 +1,204 @@
+//! The response to a ShareFetch or a ShareAcknowledge, while it waits for its queues to be stored.
+//!
+//! # Invariant
+//!
+//! If a queue cannot be stored, its records are taken back at no cost in attempts. Its acknowledgements get an
+//! error that leaves open whether they took effect.
+
+use std::time::Duration;
+
+use hawser_protocol::kafka::messages::{
+    ShareAcknowledgeResponse, share_acknowledge_response as acknowledged,
+};
+use hawser_protocol::kafka::share_fetch::{self, Failure, PartitionResult};
+use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
+use hawser_share::Holder;
+
+use super::Shares;
+use super::call::{Call, Key, Wish};
+use super::queue::Taken;
+use crate::config::ListenerId;
+use crate::event::{Effect, RequestId};
+use crate::outbox::Outbox;
+use crate::requests::context::{Context, Progress};
+use crate::requests::wire::{broker_id, text};
+use crate::served::Locality;
+use crate::view::View;
+use crate::waiter::{Outcome, QueueId};
+
+#[derive(Debug)]
+pub struct Answer {
+    pub id: RequestId,
+    listener: ListenerId,
+    is_fetch: bool,
+    holder: Holder,
+    response: share_fetch::Response,
+    /// In the order of their keys.
+    rows: Vec<Row>,
+    pause: Duration,
+}
+
+#[derive(Debug)]
+struct Row {
+    key: Key,
+    result: PartitionResult,
+    /// The queue that must be stored first.
+    queue: Option<QueueId>,
+    has_acknowledged: bool,
+}
+
+impl Answer {
+    pub(super) fn new(call: &Call) -> Self {
+        let (response, rows, pause) = Default::default();
+        let &Call { id, listener, is_fetch, .. } = call;
+        let mut answer = Self { id, listener, is_fetch, holder: Holder(0), response, rows, pause };
+        call.partitions.iter().filter(|_| !is_fetch).for_each(|it| _ = answer.row(it.0));
+        answer
+    }
+
+    pub(super) fn begin_for(&mut self, holder: Holder, lock: Duration) {
+        (self.holder, self.response.lock) = (holder, lock);
+    }
+
+    pub(super) fn holder(&self) -> Holder {
+        self.holder
+    }
+
+    /// A client that is refused a session asks again at once. So that refusal takes as long as an empty fetch.
+    pub(super) fn refuse(mut self, failure: Failure, wish: Option<Wish>) -> Self {
+        let is_held = failure.0 == ErrorCode::ShareSessionLimitReached;
+        self.pause = wish.filter(|_| is_held).map_or(Duration::ZERO, |it| it.wait);
+        (self.response.error, self.rows) = (Some(failure), Vec::new());
+        self
+    }
+
+    pub(super) fn has_news(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
+    fn row(&mut self, key: Key) -> &mut Row {
+        let place = self.rows.binary_search_by_key(&key, |it| it.key).unwrap_or_else(|place| {
+            let result = PartitionResult::new(TopicRef::Id(key.0), key.1);
+            self.rows.insert(place, Row { key, result, queue: None, has_acknowledged: false });
+            place
+        });
+        &mut self.rows[place]
+    }
+
+    pub(super) fn note_acknowledgement(
+        &mut self,
+        view: &View,
+        key: Key,
+        result: Result<QueueId, Failure>,
+    ) {
+        let (listener, row) = (self.listener, self.row(key));
+        (row.queue, row.has_acknowledged) = (result.ok(), result.is_ok());
+        row.result.acknowledge_error = result.err();
+        result.err().into_iter().for_each(|it| row.hint(view, it.0, listener));
+    }
+
+    pub(super) fn note_refusal(&mut self, view: &View, key: Key, code: ErrorCode) {
+        let (listener, row) = (self.listener, self.row(key));
+        row.result.error = Some(code);
+        row.hint(view, code, listener);
+    }
+
+    pub(super) fn note_records(&mut self, key: Key, queue: QueueId, taken: Taken) {
+        let row = self.row(key);
+        (row.queue, row.result.batches, row.result.acquired) =
+            (Some(queue), taken.batches, taken.acquired);
+    }
+
+    /// For a request that has acknowledged and acquired nothing.
+    pub(super) fn send_empty(self, out: &mut Outbox) {
+        out.push(Effect::Respond { id: self.id, response: self.into_response() });
+    }
+
+    pub fn begin(self, cx: &mut Context, shares: &mut Shares) -> Progress<Self> {
+        if !self.pause.is_zero() {
+            cx.sleep(0, self.pause);
+        }
+        for (place, row) in self.rows.iter().enumerate() {
+            if let Some(queue) = row.queue {
+                let waiter = cx.begin_wait(place);
+                shares.queues.await_storing(cx, queue, waiter);
+            }
+        }
+        self.complete(cx)
+    }
+
+    pub fn resume(
+        mut self,
+        cx: &mut Context,
+        shares: &mut Shares,
+        place: usize,
+        outcome: Outcome,
+    ) -> Progress<Self> {
+        if let Outcome::Released(Err(code)) = outcome {
+            let row = &mut self.rows[place];
+            let (queue, result) = (row.queue.expect("it has waited for one"), &mut row.result);
+            shares.queues.undo(cx, queue, self.holder, &std::mem::take(&mut result.acquired));
+            result.batches.clear();
+            if row.has_acknowledged {
+                let why = "the group's coordinator has not confirmed it, and it may or may not take effect";
+                result.acknowledge_error = Some((code, Some(why)));
+            }
+            result.error = Some(code).filter(|it| *it != ErrorCode::RequestTimedOut);
+            row.hint(cx.view, code, self.listener);
+        }
+        self.complete(cx)
+    }
+
+    fn complete(self, cx: &Context) -> Progress<Self> {
+        cx.complete(self, |it| {
+            let bytes = it.rows.iter().map(|row| row.result.size()).sum();
+            cx.replicas().served.note_response(Locality::Unknown, bytes);
+            it.into_response()
+        })
+    }
+
+    fn into_response(self) -> Response {
+        let partitions = self.rows.into_iter().map(|it| it.result).collect();
+        let response = share_fetch::Response { partitions, ..self.response };
+        if self.is_fetch { response.into() } else { acknowledgement(&response).into() }
+    }
+}
+
+impl Row {
+    fn hint(&mut self, view: &View, code: ErrorCode, listener: ListenerId) {
+        let named = view.find(&self.result.topic, self.result.index).ok();
+        self.result.leader = named.and_then(|it| view.hint(it.partition, code, listener));
+    }
+}
+
+fn acknowledgement(response: &share_fetch::Response) -> ShareAcknowledgeResponse {
+    let on_wire = |failure: Option<Failure>| {
+        (failure.map_or(0, |it| it.0.code()), failure.and_then(|it| it.1).map(StrBytes::from))
+    };
+    let row = |it: &PartitionResult| {
+        let ((code, why), (leader, epoch)) = (on_wire(it.acknowledge_error), it.leader_on_wire());
+        let leader = acknowledged::LeaderIdAndEpoch::default()
+            .with_leader_id(leader)
+            .with_leader_epoch(epoch);
+        let row = acknowledged::PartitionData::default().with_partition_index(it.index);
+        row.with_error_code(code).with_error_message(why).with_current_leader(leader)
+    };
+    let topics = response.partitions.chunk_by(|a, b| a.topic == b.topic).map(|run| {
+        let TopicRef::Id(id) = run[0].topic else { unreachable!("share sessions go by topic id") };
+        let topic = acknowledged::ShareAcknowledgeTopicResponse::default().with_topic_id(id);
+        topic.with_partitions(run.iter().map(row).collect())
+    });
+    let endpoints = response.leaders().into_iter().map(|it| {
+        let endpoint = acknowledged::NodeEndpoint::default().with_node_id(broker_id(it.node));
+        let endpoint =
+            endpoint.with_host(text(&*it.address.host)).with_port(it.address.port.into());
+        endpoint.with_rack(it.rack.clone().map(text))
+    });
+    let (code, why) = on_wire(response.error);
+    ShareAcknowledgeResponse::default()
+        .with_error_code(code)
+        .with_error_message(why)
+        .with_acquisition_lock_timeout_ms(response.lock.as_millis().try_into().unwrap_or(i32::MAX))
+        .with_responses(topics.collect())
+        .with_node_endpoints(endpoints.collect())
+}

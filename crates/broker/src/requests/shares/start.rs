@@ -1,0 +1,83 @@
+//! Finds where a group starts in a partition that it has never read.
+
+use std::time::Duration;
+
+use hawser_model::dynamic::share::{Reset, ShareConfig};
+use hawser_model::{Instant, Offset, Timestamp};
+use hawser_storage::TimeQuery;
+
+use super::home::Home;
+use crate::disks::Query;
+use crate::replicas::Leading;
+use crate::requests::context::Context;
+use crate::waiter::{Outcome, QueueTask};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+pub struct Start {
+    /// The group starts at the first record with this timestamp or a later one. `None` for the log's end.
+    time: Option<Timestamp>,
+    /// The start is not before this offset.
+    from: Offset,
+    is_found: bool,
+    /// The end of the offsets that are being searched, and whether they are in the object store.
+    searched_end: Option<(Offset, bool)>,
+    paused_until: Option<Instant>,
+}
+
+impl Start {
+    pub fn new(cx: &Context, reset: Reset) -> Self {
+        let time = match reset {
+            Reset::ByDuration(age) => {
+                let age = age.as_millis().try_into().unwrap_or(i64::MAX);
+                Some(Timestamp::new(
+                    cx.view.clock.cluster_now().wall.get().saturating_sub(age).max(0),
+                ))
+            }
+            Reset::Latest | Reset::Earliest => None,
+        };
+        let is_found = reset == Reset::Earliest;
+        Self { time, from: Offset::ZERO, is_found, searched_end: None, paused_until: None }
+    }
+
+    /// Goes on with the search: the object store's part of the log first, and then the disk's.
+    pub fn find(&mut self, cx: &mut Context, home: Home, config: &ShareConfig) -> Option<Offset> {
+        let (_, Leading { leader, log, .. }) = home.find(cx)?;
+        let (bounds, now) = (log.bounds(), cx.view.now());
+        let end = if config.read_committed { bounds.last_stable } else { bounds.high_watermark };
+        self.from = self.from.max(log.earliest());
+        self.paused_until.take_if(|it| *it <= now);
+        match self.time {
+            _ if self.is_found => return Some(self.from),
+            _ if self.searched_end.is_some() || self.paused_until.is_some() => {}
+            _ if !leader.knows_high_watermark(log) => self.paused_until = Some(now + RETRY_PAUSE),
+            Some(time) if self.from < end => {
+                let is_remote = log.is_remote(self.from);
+                let end = if is_remote { log.start().min(end) } else { end };
+                let query = Query::Time(TimeQuery::AtOrAfter(time));
+                cx.read_for(home.task(QueueTask::Search), home.replica_id, self.from..end, query);
+                self.searched_end = Some((end, is_remote));
+            }
+            _ => return Some(end),
+        }
+        None
+    }
+
+    pub fn take_search(&mut self, cx: &Context, home: Home, outcome: Outcome) {
+        let (end, is_remote) = self.searched_end.take().expect("a search has one outcome");
+        // A disk that has given up records during its search may have passed them over.
+        let log = cx.replicas().log(home.replica_id);
+        let is_whole =
+            is_remote || log.is_some_and(|it| !it.is_remote(self.from.max(it.earliest())));
+        match outcome {
+            Outcome::FoundTime(found) if is_whole => {
+                (self.from, self.is_found) = (found.map_or(end, |it| it.offset), found.is_some())
+            }
+            _ => self.paused_until = Some(cx.view.now() + RETRY_PAUSE),
+        }
+    }
+
+    pub fn next_review(&self) -> Option<Instant> {
+        self.paused_until
+    }
+}

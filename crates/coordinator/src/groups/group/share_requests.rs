@@ -1,0 +1,82 @@
+//! What partitions' leaders and operators do to a share group's [states](crate::groups::share_states).
+//!
+//! # Invariant
+//!
+//! Only a group without members is reset, or loses states. A state is created only in a topic that the group has
+//! subscribed to, or by a reset. So a late sync brings no deleted state back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::{Offset, PartitionId, TopicId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::share::{Sync, Synced, Verdict};
+
+use super::Group;
+use crate::groups::scope::Scope;
+use crate::groups::share_states::ShareStates;
+use crate::memory_budget::Charge;
+
+impl Group {
+    pub fn share_states(&self) -> &ShareStates {
+        &self.share_states
+    }
+
+    /// A sync that the coordinator has no time or memory for gets no result, and is sent again.
+    pub fn sync_shares(&mut self, scope: &mut Scope, syncs: Vec<Sync>) -> Vec<Synced> {
+        let sync = |sync: Sync| {
+            let (partition, version) = (sync.partition, sync.version);
+            let subscribed = self
+                .membership
+                .share()
+                .and_then(|it| it.subscribed().get(&partition.topic).copied());
+            let snapshot = sync.update.as_ref().map(|it| &it.snapshot);
+            self.admit_work(scope, snapshot.map_or(0, |it| it.bytes())).ok()?;
+            let charge = self.share_states.charge_for(partition, snapshot);
+            let verdict =
+                match charge.is_new && subscribed.is_none() || self.fits_budget(scope, charge) {
+                    true => self.share_states.sync(scope, sync, subscribed)?,
+                    false if charge.is_new && snapshot.is_some() => Verdict::Fenced,
+                    false => Verdict::Absent,
+                };
+            Some(Synced { partition, version, verdict })
+        };
+        syncs.into_iter().filter_map(sync).collect()
+    }
+
+    pub fn reset_shares(
+        &mut self,
+        scope: &mut Scope,
+        starts: &BTreeMap<PartitionId, Offset>,
+    ) -> Result<(), ErrorCode> {
+        let bytes: usize =
+            starts.keys().map(|it| self.share_states.charge_for(*it, None).bytes).sum();
+        self.admit_work(scope, starts.len() * scope.group.len() + bytes)?;
+        if !self.fits_budget(
+            scope,
+            Charge { bytes: bytes + starts.len() * scope.group.len(), is_new: true },
+        ) {
+            return Err(ErrorCode::InvalidCommitOffsetSize);
+        }
+        let topics = BTreeSet::from_iter(starts.keys().map(|it| it.topic));
+        self.make_share(scope)?.change_topics(scope, &Vec::from_iter(topics), &[])?;
+        starts
+            .iter()
+            .for_each(|(partition, start)| self.share_states.reset(scope, *partition, *start));
+        self.owner.adopt(scope);
+        Ok(())
+    }
+
+    /// Returns those of the topics that the group knew.
+    pub fn delete_shares(
+        &mut self,
+        scope: &mut Scope,
+        mut topics: BTreeSet<TopicId>,
+    ) -> Result<BTreeSet<TopicId>, ErrorCode> {
+        self.admit_work(scope, self.share_states.bytes())?;
+        let group = self.membership.share_mut().ok_or(ErrorCode::GroupIdNotFound)?;
+        topics.retain(|it| group.subscribed().contains_key(it));
+        group.change_topics(scope, &[], &Vec::from_iter(topics.iter().copied()))?;
+        self.share_states.erase(scope, |it| topics.contains(&it));
+        Ok(topics)
+    }
+}

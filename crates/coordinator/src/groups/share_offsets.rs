@@ -1,0 +1,64 @@
+//! The group coordinator's entry points for the state of share groups' partitions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::{Offset, PartitionId, TopicId};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::share::{Sync, Synced};
+
+use super::share_states::ShareProgress;
+use super::{Groups, check_group_id};
+use crate::Context;
+
+impl Groups {
+    pub fn sync_shares(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        syncs: Vec<Sync>,
+    ) -> Vec<Synced> {
+        self.with_group(context, id, |it, scope| it.sync_shares(scope, syncs))
+    }
+
+    /// Each partition that the group has a state in, or has subscribed to. None if it is no share group.
+    pub fn share_progress(
+        &self,
+        context: &mut Context,
+        id: &str,
+    ) -> Result<Vec<ShareProgress>, ErrorCode> {
+        let Some(group) = self.groups.get(id).filter(|it| it.exists()) else {
+            return Ok(Vec::new());
+        };
+        let Some(share) = group.membership().share() else { return Ok(Vec::new()) };
+        context.workload.admit_read(group.share_states().bytes() + group.work())?;
+        let topics = share.subscribed().keys().filter_map(|it| context.cluster.topic(*it));
+        let unread = topics.flat_map(|it| it.partitions()).map(|(partition, _)| {
+            let (snapshot, leader_epoch, activity) = Default::default();
+            ShareProgress { partition, snapshot, leader_epoch, activity }
+        });
+        let all = unread.chain(group.share_states().progress(context.cluster));
+        Ok(BTreeMap::from_iter(all.map(|it| (it.partition, it))).into_values().collect())
+    }
+
+    /// Creates the group if need be.
+    pub fn reset_shares(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        starts: &BTreeMap<PartitionId, Offset>,
+    ) -> Result<(), ErrorCode> {
+        check_group_id(id)?;
+        self.with_group(context, id, |it, scope| it.reset_shares(scope, starts))
+    }
+
+    /// Returns those of the topics that the group knew.
+    pub fn delete_shares(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        topics: BTreeSet<TopicId>,
+    ) -> Result<BTreeSet<TopicId>, ErrorCode> {
+        check_group_id(id)?;
+        self.with_group(context, id, |it, scope| it.delete_shares(scope, topics))
+    }
+}

@@ -1,0 +1,200 @@
+//! What a share group has done in each partition, as the partitions' leaders have had it stored.
+//!
+//! Kafka keeps this in a topic of its own. Here it lies with the group's members, so a reset or a deletion
+//! is one entry of the log that also says that the group is empty.
+//!
+//! # Invariant
+//!
+//! A state takes only updates of its own epoch, in the order of their versions. So no update undoes a reset
+//! or a later update, and none of a deposed leader is stored once its successor has been given the state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, LeaderEpoch, Offset, PartitionId, TopicId};
+use hawser_protocol::peer::share::{Activity, Beginning, StateEpoch, Sync, Verdict, Version};
+use hawser_share::Snapshot;
+
+use super::key::Item;
+use super::scope::Scope;
+use crate::memory_budget::{Charge, OFFSET_BYTES};
+use crate::{Record, Unreadable};
+
+/// How often a leader is reminded of waiting dead letters. One that no member fetches from has not loaded them.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub struct ShareStates {
+    all: BTreeMap<PartitionId, (Stored, Activity)>,
+    with_letters: BTreeSet<PartitionId>,
+    remind_at: Option<Instant>,
+    bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Stored {
+    epoch: StateEpoch,
+    version: Version,
+    /// `None` until a leader has found the start.
+    snapshot: Option<Snapshot>,
+    /// The partition is younger than the group's subscription.
+    is_added: bool,
+}
+
+hawser_format::schema! {
+    struct Stored { 0 epoch: StateEpoch, 1 version: Version, 2 snapshot: Option<Snapshot>, 3 is_added: bool }
+}
+
+/// One partition's state, for those who look at it.
+#[derive(Clone, Debug)]
+pub struct ShareProgress {
+    pub partition: PartitionId,
+    /// `None` until a member has fetched from the partition, or its start has been set.
+    pub snapshot: Option<Snapshot>,
+    pub leader_epoch: LeaderEpoch,
+    pub activity: Activity,
+}
+
+fn bytes_of(snapshot: Option<&Snapshot>) -> usize {
+    2 * OFFSET_BYTES + snapshot.map_or(0, Snapshot::bytes)
+}
+
+impl ShareStates {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn progress(&self, cluster: &Cluster) -> impl Iterator<Item = ShareProgress> {
+        self.all.iter().filter_map(|(&partition, (stored, activity))| {
+            let leader_epoch = stored.version.leader_epoch;
+            let is_current = cluster.partition(partition)?.epoch <= leader_epoch;
+            let activity = if is_current { activity.clone() } else { Activity::default() };
+            Some(ShareProgress {
+                partition,
+                snapshot: stored.snapshot.clone(),
+                leader_epoch,
+                activity,
+            })
+        })
+    }
+
+    /// The memory that the partition would gain with this snapshot, or by having a state at all.
+    pub fn charge_for(&self, partition: PartitionId, snapshot: Option<&Snapshot>) -> Charge {
+        let before = self.all.get(&partition).map(|it| bytes_of(it.0.snapshot.as_ref()));
+        Charge {
+            bytes: bytes_of(snapshot).saturating_sub(before.unwrap_or(0)),
+            is_new: before.is_none(),
+        }
+    }
+
+    /// `subscribed` is how many partitions the topic had when the group first subscribed to it. Returns `None` for a
+    /// sync that a later one of its leader has overtaken.
+    pub fn sync(
+        &mut self,
+        scope: &mut Scope,
+        sync: Sync,
+        subscribed: Option<u32>,
+    ) -> Option<Verdict> {
+        let Sync { partition, version, update } = sync;
+        let Some((stored, activity)) = self.all.get_mut(&partition) else {
+            let exists = scope.cluster.partition(partition).is_some();
+            let Some(count) = subscribed.filter(|_| exists && update.is_none()) else {
+                return Some(if update.is_some() { Verdict::Fenced } else { Verdict::Absent });
+            };
+            let (epoch, is_added) = (scope.new_state_epoch(), partition.index >= count);
+            self.save(scope, partition, Stored { epoch, version, snapshot: None, is_added });
+            return self.sync(scope, Sync { partition, version, update }, subscribed);
+        };
+        if version.leader_epoch < stored.version.leader_epoch
+            || update.as_ref().is_some_and(|it| it.epoch != stored.epoch)
+        {
+            return Some(Verdict::Fenced);
+        } else if version < stored.version {
+            return None;
+        }
+        let is_later = std::mem::replace(&mut stored.version, version) < version;
+        let Some(update) = update else {
+            let stored = stored.clone();
+            let beginning = match stored.snapshot.clone() {
+                Some(snapshot) => Beginning::Snapshot(snapshot),
+                None if stored.is_added => Beginning::Earliest,
+                None => Beginning::Configured,
+            };
+            let verdict = Verdict::Loaded(stored.epoch, beginning);
+            // The next coordinator must refuse the earlier versions too.
+            if is_later {
+                self.save(scope, partition, stored);
+            }
+            return Some(verdict);
+        };
+        *activity = update.activity;
+        if stored.snapshot.as_ref() != Some(&update.snapshot) {
+            let stored = Stored { snapshot: Some(update.snapshot), ..*stored };
+            self.save(scope, partition, stored);
+        }
+        Some(Verdict::Stored)
+    }
+
+    /// Forgets all that has become of the partition's records. Dead letters that wait are still written.
+    pub fn reset(&mut self, scope: &mut Scope, partition: PartitionId, start: Offset) {
+        let before = self.remove(partition);
+        let version = before.as_ref().map(|it| it.version).unwrap_or_default();
+        let letters = before.and_then(|it| it.snapshot).unwrap_or_default().letters;
+        let (epoch, snapshot) =
+            (scope.new_state_epoch(), Some(Snapshot { letters, ..Snapshot::at(start) }));
+        self.save(scope, partition, Stored { epoch, version, snapshot, is_added: false });
+    }
+
+    pub fn erase(&mut self, scope: &mut Scope, is_meant: impl Fn(TopicId) -> bool) {
+        for partition in Vec::from_iter(self.all.keys().copied().filter(|it| is_meant(it.topic))) {
+            self.remove(partition);
+            scope.erase(Item::ShareState(partition));
+        }
+    }
+
+    pub fn replay(&mut self, partition: PartitionId, record: &Record) -> Result<(), Unreadable> {
+        self.remove(partition);
+        if !record.is_tombstone() {
+            record.read_empty_value()?;
+            self.put(partition, record.read_extras()?);
+        }
+        Ok(())
+    }
+
+    /// Ends each event.
+    pub fn settle(&mut self, scope: &mut Scope) {
+        let now = scope.now.instant;
+        if self.remind_at.take_if(|it| *it <= now).is_some() {
+            self.with_letters.iter().for_each(|it| scope.remind_of_letters(*it));
+        }
+        if !self.with_letters.is_empty() {
+            scope.wake_by(*self.remind_at.get_or_insert(now + REMINDER_INTERVAL));
+        }
+    }
+
+    fn save(&mut self, scope: &mut Scope, partition: PartitionId, stored: Stored) {
+        scope.write(Item::ShareState(partition), |it| it.with_empty_value().with_extras(&stored));
+        self.put(partition, stored);
+    }
+
+    fn put(&mut self, partition: PartitionId, stored: Stored) {
+        let activity = self.all.get(&partition).map(|it| it.1.clone()).unwrap_or_default();
+        self.remove(partition);
+        self.bytes += bytes_of(stored.snapshot.as_ref());
+        self.with_letters
+            .extend(stored.snapshot.iter().filter(|it| !it.letters.is_empty()).map(|_| partition));
+        self.all.insert(partition, (stored, activity));
+    }
+
+    fn remove(&mut self, partition: PartitionId) -> Option<Stored> {
+        let (stored, _) = self.all.remove(&partition)?;
+        self.bytes -= bytes_of(stored.snapshot.as_ref());
+        self.with_letters.remove(&partition);
+        Some(stored)
+    }
+}

@@ -1,0 +1,158 @@
+//! The state that leaders store for a share group's partitions, under late messages and failovers.
+
+use hawser_coordinator::{Entry, Groups};
+use hawser_model::{LeaderEpoch, Offset, PartitionId};
+use hawser_protocol::peer::share::{Beginning, StateEpoch, Sync, Update, Verdict, Version};
+use hawser_share::{Cause, Letters, Snapshot, Stretch};
+
+use crate::classic::GROUP;
+use crate::consumer::stage_with;
+use crate::share::Worker;
+use crate::stage::{DAY, Stage, at};
+
+impl Stage<Groups> {
+    /// `version` is a leader epoch and a serial number.
+    fn sync_share(
+        &mut self,
+        partition: PartitionId,
+        version: (u32, u64),
+        update: Option<(StateEpoch, Snapshot)>,
+    ) -> Option<Verdict> {
+        let version = Version { leader_epoch: LeaderEpoch::new(version.0), serial: version.1 };
+        let update = update.map(|(epoch, snapshot)| Update {
+            epoch,
+            snapshot,
+            activity: Default::default(),
+        });
+        let syncs = vec![Sync { partition, version, update }];
+        self.act(|groups, context| groups.sync_shares(context, GROUP, syncs))
+            .pop()
+            .map(|it| it.verdict)
+    }
+
+    fn load(&mut self, partition: PartitionId, version: (u32, u64)) -> (StateEpoch, Beginning) {
+        match self.sync_share(partition, version, None) {
+            Some(Verdict::Loaded(epoch, beginning)) => (epoch, beginning),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn store(
+        &mut self,
+        partition: PartitionId,
+        version: (u32, u64),
+        epoch: StateEpoch,
+        start: u64,
+    ) -> Option<Verdict> {
+        self.sync_share(partition, version, Some((epoch, Snapshot::at(Offset::new(start)))))
+    }
+
+    fn starts(&mut self) -> Vec<u64> {
+        let all = self.act(|groups, context| groups.share_progress(context, GROUP)).unwrap();
+        all.into_iter().filter_map(|it| Some(it.snapshot?.start.get())).collect()
+    }
+}
+
+/// An empty group that has subscribed to two partitions, and the first of them.
+fn subscribed() -> (Stage<Groups>, PartitionId) {
+    let (mut stage, mut worker) = (stage_with(2), Worker::new("ann"));
+    stage.report(&mut worker).unwrap();
+    stage.quit(&worker).unwrap();
+    let scans = at(stage.cluster.topic_named("scans").unwrap().id, 0);
+    (stage, scans)
+}
+
+pub fn life_of_a_share_state() -> Vec<Entry> {
+    let (mut stage, scans) = subscribed();
+    let (epoch, _) = stage.load(scans, (3, 1));
+    let stretches =
+        [(2, Some(1)), (1 << 40, None)].map(|(length, count)| Stretch { length, count });
+    let letters = [Cause::Rejected, Cause::OutOfAttempts].map(|cause| Letters {
+        first: Offset::new(7),
+        length: 2,
+        count: 5,
+        cause,
+    });
+    let snapshot =
+        Snapshot { start: Offset::new(9), stretches: stretches.into(), letters: letters.into() };
+    stage.sync_share(scans, (3, 2), Some((epoch, snapshot)));
+    stage.act(|groups, context| groups.delete(context, GROUP)).unwrap();
+    stage.log
+}
+
+#[test]
+fn no_late_update_undoes_a_later_one_and_a_deposed_leader_stays_fenced_under_the_next_coordinator()
+{
+    let (mut stage, scans) = subscribed();
+    let (epoch, _) = stage.load(scans, (1, 1));
+    assert!(matches!(stage.store(scans, (1, 3), epoch, 30), Some(Verdict::Stored)));
+    stage.fail_over();
+    assert!(
+        stage.store(scans, (1, 2), epoch, 20).is_none()
+            && stage.sync_share(scans, (1, 1), None).is_none()
+    );
+
+    assert!(
+        matches!(stage.load(scans, (2, 1)), (_, Beginning::Snapshot(it)) if it.start.get() == 30)
+    );
+    stage.fail_over();
+    assert!(matches!(stage.store(scans, (1, 4), epoch, 40), Some(Verdict::Fenced)));
+    assert_eq!(stage.starts(), [30]);
+}
+
+#[test]
+fn an_update_from_before_a_reset_or_a_deletion_is_refused_and_a_late_load_creates_nothing() {
+    let (mut stage, scans) = subscribed();
+    let (first, _) = stage.load(scans, (1, 1));
+    stage
+        .act(|groups, context| {
+            groups.reset_shares(context, GROUP, &[(scans, Offset::new(5))].into())
+        })
+        .unwrap();
+    stage.fail_over();
+    assert!(matches!(stage.store(scans, (1, 2), first, 20), Some(Verdict::Fenced)));
+    assert_eq!(stage.starts(), [5]);
+
+    let (second, _) = stage.load(scans, (1, 3));
+    stage
+        .act(|groups, context| groups.delete_shares(context, GROUP, [scans.topic].into()))
+        .unwrap();
+    assert!(matches!(stage.sync_share(scans, (1, 3), None), Some(Verdict::Absent)));
+    stage.act(|groups, context| groups.delete(context, GROUP)).unwrap();
+    stage.report(&mut Worker::new("bob")).unwrap();
+    stage.load(scans, (1, 4));
+    for epoch in [first, second] {
+        assert!(matches!(stage.store(scans, (1, 5), epoch, 20), Some(Verdict::Fenced)));
+    }
+}
+
+#[test]
+fn a_partition_that_is_added_to_a_subscribed_topic_starts_at_its_first_record() {
+    let (mut stage, scans) = subscribed();
+    stage.topic("scans", 3);
+    stage.fail_over();
+    assert!(matches!(stage.load(at(scans.topic, 1), (1, 1)).1, Beginning::Configured));
+    assert!(matches!(stage.load(at(scans.topic, 2), (1, 2)).1, Beginning::Earliest));
+}
+
+#[test]
+fn a_state_takes_one_record_however_often_it_changes_and_none_once_its_group_is_deleted() {
+    let (mut stage, scans) = subscribed();
+    let (epoch, _) = stage.load(scans, (1, 1));
+    (2..200).for_each(|it| _ = stage.store(scans, (1, it), epoch, it / 2));
+    let written = stage.log.len();
+    stage.store(scans, (1, 200), epoch, 99);
+    stage.pass(30 * DAY);
+    assert_eq!(stage.log.len(), written, "what changes nothing writes nothing");
+    stage.fail_over();
+    assert_eq!((stage.starts(), stage.log.len() < 5), (vec![99], true));
+
+    stage.act(|groups, context| groups.delete(context, GROUP)).unwrap();
+    stage.fail_over();
+    assert!(
+        stage
+            .log
+            .iter()
+            .all(|it| matches!(it, Entry::Records(all) if all.iter().all(|it| it.value.is_none())))
+    );
+}
