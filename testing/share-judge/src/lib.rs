@@ -13,4 +13,4 @@ mod recorder;
 pub use check::{Rule, Tally, Violation, check};
 pub use history::History;
 pub use member::{Member, POISON, Step};
-pub use recorder::{Recorder, Request, Response, decode};
+pub use recorder::{Decoder, Recorder, Request, Response, decode};

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::history::{Kind, Partition};
-use crate::recorder::{Request, Response, decode};
+use crate::recorder::{Decoder, Request, Response};
 
 /// A record whose value ends with this is always released, until it is out of attempts.
 pub const POISON: u8 = b'!';
@@ -35,6 +35,7 @@ pub struct Member {
     pub keeps_its_id: bool,
     /// Whether it only finishes records, as fast as it can.
     pub is_calm: bool,
+    pub decoder: Decoder,
     connections: u32,
     partitions: Vec<Partition>,
     /// `None` once the session is over.
@@ -90,6 +91,7 @@ impl Member {
             rng,
             keeps_its_id: true,
             is_calm: false,
+            decoder: Decoder::default(),
             connections,
             partitions,
             epoch,
@@ -157,14 +159,8 @@ impl Member {
                     .flat_map(|it| it.partitions.iter().map(move |row| (it.topic_id, row)));
                 for (topic, row) in rows.clone() {
                     let partition = Partition { topic, index: row.partition_index };
-                    let records =
-                        decode(row.records.clone().unwrap_or_default()).unwrap_or_default();
-                    let values = BTreeMap::from_iter(
-                        records
-                            .into_iter()
-                            .filter(|it| !it.control)
-                            .map(|it| (it.offset, it.value)),
-                    );
+                    let values =
+                        self.decoder.0(row.records.clone().unwrap_or_default()).unwrap_or_default();
                     for offset in
                         row.acquired_records.iter().flat_map(|it| it.first_offset..=it.last_offset)
                     {

@@ -38,6 +38,7 @@ pub enum Response {
 #[derive(Default)]
 pub struct Recorder {
     pub history: History,
+    pub decoder: Decoder,
     /// By group, member and broker.
     sessions: BTreeMap<(String, String, i32), Open>,
     opened: u64,
@@ -58,6 +59,19 @@ struct Sent {
     at: Time,
     fetched: BTreeSet<Partition>,
     kinds: BTreeMap<Partition, BTreeMap<i64, Kind>>,
+}
+
+/// Finds the values in a response's batches by offset, without markers. The default cannot decompress.
+#[derive(Clone, Copy)]
+pub struct Decoder(pub fn(Bytes) -> Result<BTreeMap<i64, Option<Bytes>>>);
+
+impl Default for Decoder {
+    fn default() -> Self {
+        Self(|bytes| {
+            let records = decode(bytes)?.into_iter().filter(|it| !it.control);
+            Ok(records.map(|it| (it.offset, it.value)).collect())
+        })
+    }
 }
 
 /// The records of the whole batches, markers too.
@@ -168,6 +182,8 @@ impl Recorder {
             .pop_front()
             .context("nothing was asked")?;
         let (mut codes, mut answers) = (BTreeMap::new(), BTreeMap::new());
+        // Records may be acquired and released again before the answer leaves, which costs them an attempt.
+        let mut may_hide_attempt = self.sessions.get(&sent.key).map(|it| it.id) != sent.session;
         let code = match response {
             Response::Acknowledge(it) => {
                 for topic in &it.responses {
@@ -180,6 +196,7 @@ impl Recorder {
             }
             Response::Fetch(it) => {
                 let lock = Duration::from_millis(it.acquisition_lock_timeout_ms.max(0) as u64);
+                may_hide_attempt |= !lock.is_zero() && now - sent.at >= lock;
                 answers.extend(sent.fetched.iter().map(|&it| (it, Acquired::default())));
                 answers.retain(|_, _| it.error_code == 0);
                 for (topic, row) in it
@@ -193,9 +210,7 @@ impl Recorder {
                         .acquired_records
                         .iter()
                         .map(|it| (it.first_offset..=it.last_offset, it.delivery_count));
-                    let records = decode(row.records.clone().unwrap_or_default())?.into_iter();
-                    let records =
-                        records.filter(|it| !it.control).map(|it| (it.offset, it.value)).collect();
+                    let records = self.decoder.0(row.records.clone().unwrap_or_default())?;
                     answers.insert(
                         partition,
                         Acquired { lock, ranges: ranges.collect(), records, has_others: false },
@@ -224,29 +239,39 @@ impl Recorder {
             (0, None) => Outcome::Unknown,
             _ => outcome_of(code),
         };
-        self.record(sent, now, answers.into_iter().map(|(at, it)| (at, Some(it))), outcome);
+        let hidden =
+            Vec::from_iter(sent.fetched.iter().filter(|_| may_hide_attempt).map(|&it| (it, None)));
+        let answers = answers.into_iter().map(|(at, it)| (at, Some(it)));
+        self.record(sent, now, answers.chain(hidden), outcome);
         Ok(())
     }
 
     /// The client is about to close a connection that has worked until now.
     pub fn hang_up(&mut self, now: Time, connection: u64) {
-        self.sessions
-            .values_mut()
-            .filter(|it| it.connection == connection)
-            .for_each(|it| it.alive_at = now);
+        self.end_sessions(connection, Some(now));
         self.lose(connection);
     }
 
     /// The connection has broken, or its client has given it up.
     pub fn lose(&mut self, connection: u64) {
-        for ((group, ..), open) in
-            Vec::from_iter(self.sessions.extract_if(.., |_, it| it.connection == connection))
-        {
-            self.note_closure(&group, open.id, open.alive_at);
-        }
+        self.lose_by(NEVER, connection);
+    }
+
+    /// For a recorder at the broker's end: the connection can acquire nothing after `now`, as its broker is dead.
+    pub fn lose_by(&mut self, now: Time, connection: u64) {
+        self.end_sessions(connection, Some(now).filter(|it| *it < NEVER));
         for sent in self.unanswered.remove(&connection).unwrap_or_default() {
             let lost = Vec::from_iter(sent.fetched.iter().map(|&it| (it, None)));
-            self.record(sent, NEVER, lost.into_iter(), |_| Outcome::Unknown);
+            self.record(sent, now, lost.into_iter(), |_| Outcome::Unknown);
+        }
+    }
+
+    /// The connection has closed, at this time if that is known. Answers may still be recorded.
+    pub fn end_sessions(&mut self, connection: u64, at: Option<Time>) {
+        let ended =
+            Vec::from_iter(self.sessions.extract_if(.., |_, it| it.connection == connection));
+        for ((group, ..), open) in ended {
+            self.note_closure(&group, open.id, at.unwrap_or(open.alive_at));
         }
     }
 

@@ -21,6 +21,7 @@ mod policy;
 mod producers;
 mod retention;
 mod shadow_log;
+mod shares;
 mod tiers;
 mod time;
 mod traces;
@@ -42,6 +43,7 @@ pub use self::disks::ShadowImage;
 pub use self::entry::{Entry, Fingerprint};
 pub use self::history::History;
 pub(crate) use self::metadata::describe;
+pub use self::shares::{DEAD_LETTER_TOPIC, DECODER};
 pub use self::time::{RIGHT_CLOCK_ERROR_MILLIS, TrueTime};
 pub use self::traces::Written;
 pub use self::transactions::{TransactionId, Transactions};
@@ -59,6 +61,7 @@ pub struct Checks {
     setup: Setup,
     pub transactions: Transactions,
     pub offsets: groups::Offsets,
+    pub shares: shares::Shares,
     pub tiers: tiers::Tiers,
     /// By group and generation, each with the time when it was first named.
     group_leaders: BTreeMap<(StrBytes, i32), (StrBytes, Time)>,

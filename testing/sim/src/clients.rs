@@ -20,6 +20,7 @@ pub mod requests;
 mod resequencer;
 mod routes;
 mod script;
+pub mod share;
 mod topic_plan;
 mod transactor;
 
@@ -39,6 +40,7 @@ pub use self::rack_reader::rack_reader;
 pub use self::requests::{EARLIEST, LATEST, Target};
 pub use self::resequencer::resequencer;
 pub use self::routes::{RECREATED_TOPIC, Route, Routes};
+pub use self::script::{Role, Script};
 pub use self::topic_plan::{TOPIC_SETTINGS, TopicPlan};
 pub use self::transactor::{Claim, transactor};
 use crate::world::{Client, Port};

@@ -1,5 +1,6 @@
 //! One random run: a workload, a storm, and then the proof that the cluster came through.
 
+mod sharing;
 mod siege;
 mod tiered;
 
@@ -31,11 +32,15 @@ const RUIN_ONE_IN: u64 = 4;
 const SIEGE_ONE_IN: u64 = 16;
 /// And one in this many to a run with [`tiered`] topics.
 const TIERED_ONE_IN: u64 = 6;
+/// And one in this many to a run with [`sharing`] consumers.
+const SHARING_ONE_IN: u64 = 12;
 
 /// From this seed on, no controller is spared.
 const FIRST_RECKLESS_SEED: u64 = 1_000_000_000_000_000;
 /// From this seed on, and from as far beyond the first reckless one, there is only the tiered run.
 const FIRST_TIERED_SEED: u64 = 900_000_000_000_000;
+/// From this one until then, there is only the run with share groups.
+const FIRST_SHARING_SEED: u64 = 800_000_000_000_000;
 
 pub struct Outcome {
     pub trace: u64,
@@ -59,6 +64,8 @@ impl Outcome {
 pub fn run(seed: u64) -> Outcome {
     if seed % FIRST_RECKLESS_SEED >= FIRST_TIERED_SEED {
         return Outcome::of(play_tiered(seed));
+    } else if seed % FIRST_RECKLESS_SEED >= FIRST_SHARING_SEED {
+        return Outcome::of(play_sharing(seed));
     }
     let mut dice = Dice::new(seed);
     let plan = Plan::draw(&mut dice, seed >= FIRST_RECKLESS_SEED);
@@ -75,7 +82,21 @@ pub fn run(seed: u64) -> Outcome {
         info!("a new cluster has tiered topics");
         outcome.add(&play_tiered(seed));
     }
+    if seed % SHARING_ONE_IN == 3 {
+        info!("a new cluster has share groups");
+        outcome.add(&play_sharing(seed));
+    }
     outcome
+}
+
+fn play_sharing(seed: u64) -> Sim {
+    let mut dice = Dice::new(!seed);
+    let mut plan = Plan::draw(&mut dice, seed >= FIRST_RECKLESS_SEED);
+    if dice.chance(0.2) {
+        tiered::make_tiered(&mut plan, &mut dice);
+    }
+    sharing::allow(&mut plan, &mut dice);
+    play(plan, dice)
 }
 
 fn play_tiered(seed: u64) -> Sim {
@@ -93,6 +114,7 @@ fn play(plan: Plan, dice: Dice) -> Sim {
         let switches = sim.dice.chance(0.2);
         sim.add_client(tiered::Meddler { switches });
     }
+    let shares = sim.setup.broker.share_groups.then(|| sharing::begin(&mut sim, &plan.workload));
     // Mostly the storm meets a working cluster, but sometimes one that has not yet formed.
     if sim.dice.chance(0.9) {
         sim.run_at_most(RECOVERY_BOUND, |sim| {
@@ -115,6 +137,7 @@ fn play(plan: Plan, dice: Dice) -> Sim {
         sim.checks.bucket_agrees()?;
         sim.checks.transactions_are_over()
     });
+    shares.into_iter().for_each(|groups| sharing::conclude(&mut sim, &mut storm, &groups));
     see_records_expire(&mut sim, &mut storm);
     overdue::see_everything_else_expire(&mut sim, &mut storm, plan.workload.committers);
     sim

@@ -54,12 +54,12 @@ struct OffsetQuery {
     known_end: Offset,
 }
 
-fn request<C: Call>(header: &Header, mut frame: Bytes) -> C {
+pub(super) fn request<C: Call>(header: &Header, mut frame: Bytes) -> C {
     decode_request_header_from_buffer(&mut frame).expect("a valid header");
     C::decode(&mut frame, header.version).expect("a valid request")
 }
 
-fn response<C: Call>(header: &Header, frame: Bytes) -> C::Response {
+pub(super) fn response<C: Call>(header: &Header, frame: Bytes) -> C::Response {
     client::decode_response::<C>(frame, header.version).expect("a client can decode an answer").1
 }
 

@@ -24,7 +24,7 @@ type Keepers = Vec<(NodeId, ReplicaId)>;
 /// A batch as its leader appended it, before any compaction.
 pub struct Appended {
     pub entry: Entry,
-    batch: Batch,
+    pub(super) batch: Batch,
     /// Decoded when compaction first makes that necessary.
     records: OnceCell<Vec<Written>>,
     /// By the true time.

@@ -7,6 +7,7 @@ use hawser_protocol::kafka::messages::{MetadataRequest, MetadataResponse, TopicN
 
 use super::{Port, Target};
 use crate::agenda::{Time, millis, seconds};
+use crate::checks::DEAD_LETTER_TOPIC;
 use crate::world::{CallId, Reply};
 
 /// Only the resequencer writes to this topic.
@@ -69,7 +70,8 @@ impl Routes {
     }
 
     fn learn_all(&mut self, response: MetadataResponse) {
-        let is_reserved = |name: &TopicName| name.as_str() == RECREATED_TOPIC;
+        let is_reserved =
+            |name: &TopicName| [RECREATED_TOPIC, DEAD_LETTER_TOPIC].contains(&name.as_str());
         for topic in response.topics {
             if topic.is_internal || topic.name.as_ref().is_some_and(is_reserved) {
                 continue;

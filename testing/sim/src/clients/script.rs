@@ -29,6 +29,7 @@ pub struct Script {
     /// `None` once it has ended.
     future: Option<Pin<Box<dyn Future<Output = ()>>>>,
     stage: Rc<Stage>,
+    is_awaited: bool,
 }
 
 /// What passes between a script and the turn that resumes it.
@@ -86,7 +87,12 @@ impl Script {
             routes: BTreeMap::new(),
             stage: stage.clone(),
         };
-        Self { name, future: Some(Box::pin(play(actor))), stage }
+        Self { name, future: Some(Box::pin(play(actor))), stage, is_awaited: true }
+    }
+
+    /// The run does not wait for it to end.
+    pub fn unawaited(self) -> Self {
+        Self { is_awaited: false, ..self }
     }
 
     fn resume(&mut self, port: &mut Port) {
@@ -122,7 +128,7 @@ impl Client for Script {
         });
         self.future
             .as_ref()
-            .filter(|_| are_there)
+            .filter(|_| are_there && self.is_awaited)
             .map_or(Ok(()), |_| Err(format!("a {} cannot finish", self.name)))
     }
 }
@@ -153,6 +159,11 @@ impl Actor {
         let (began, time) = (self.now(), self.dice.time(longest / 16..longest));
         let most = || if self.stage.is_in_a_hurry.get() { LONGEST_HURRIED_REST } else { time };
         until(|| (self.now() - began >= time.min(most())).then_some(())).await;
+    }
+
+    pub async fn sleep(&self, time: Duration) {
+        let began = self.now();
+        until(|| (self.now() - began >= time).then_some(())).await;
     }
 
     /// Waits for the workload's topics, and returns the partitions of those that last.

@@ -158,6 +158,12 @@ impl Sim {
         self.connections.sockets.contains_key(&ends)
     }
 
+    pub(crate) fn disconnect(&mut self, (client, node): (ClientId, NodeId)) {
+        if let Some(socket) = self.connections.sockets.get(&(client, node)) {
+            self.hang_up(client, node, socket.id);
+        }
+    }
+
     /// Nothing that the client sends on its open connection arrives for this long, not even that it
     /// has hung up.
     pub(crate) fn stall_connection(&mut self, ends: (ClientId, NodeId), time: Duration) {
@@ -316,6 +322,7 @@ impl Sim {
         };
         let id = RequestId { connection, serial: session.admitted };
         debug!("{id:?} from client {}: {request:?}", session.client.0);
+        self.checks.share_asked(session.node, connection, &request.header, &frame);
         let question = self.checks.request_admitted(session.node, &request.header, frame, now);
         session.admitted += 1;
         session.exchanges.push_back(Exchange::Open(Box::new((
@@ -345,6 +352,7 @@ impl Sim {
             .allocations(Count::WireAllocations, encode)
             .expect("an answer fits its request's version");
         if let Some(frame) = client::split_response(&mut bytes) {
+            self.checks.share_answered(node, id.connection, &header, &frame);
             self.checks.request_answered(&header, question, frame.clone());
             *exchange = Exchange::Answered(frame);
         } else if matches!(response, Response::HangUp) {
@@ -430,6 +438,7 @@ impl Sim {
             let node = session.node;
             self.drop_unread(node, id);
             self.connections.sessions.get_mut(&id).expect("just seen").closed = true;
+            self.checks.share_connection_closed(id);
             self.tell_broker(node, Event::Disconnected(id));
             self.send_answers(id);
         }

@@ -127,6 +127,7 @@ impl Sim {
         // First, so that nothing is written as the process is dropped.
         node.all_drives().for_each(|drive| drive.files.crash());
         let Some(process) = node.process.take() else { return false };
+        self.checks.share_broker_died(id);
         process.epilogues.into_iter().for_each(|action| self.after(Duration::ZERO, action));
         true
     }
