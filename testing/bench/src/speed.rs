@@ -55,6 +55,9 @@ pub struct Speed {
     /// How many brokers carry the load [default: the load's]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
     brokers: Option<u16>,
+    /// How many disks each broker has [default: the load's]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    disks: Option<u16>,
     /// How many producers there are. Each takes a file descriptor [default: the load's]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     producers: Option<u32>,
@@ -88,6 +91,7 @@ impl Speed {
     fn load(&self) -> Load {
         let mut load = self.load.load(self.tidewater_brokers);
         load.brokers = self.brokers.unwrap_or(load.brokers);
+        load.disks = self.disks.map_or(load.disks, Into::into);
         load.producers = self.producers.unwrap_or(load.producers);
         load.groups = self.groups.unwrap_or(load.groups);
         load.linger = self.linger_ms.map_or(load.linger, Duration::from_millis);
