@@ -11,7 +11,6 @@ pub mod folders;
 mod fstab;
 mod mounts;
 pub mod pressure;
-mod turns;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -53,7 +52,6 @@ pub struct Disks {
     metrics: Arc<Metrics>,
     /// By the number of their file system. Disks that are folders of one share its schedule.
     devices: Mutex<BTreeMap<u64, Device>>,
-    turns: [turns::Turns; 4],
     pub cores: Cores,
     /// Every disk session so far, indexed by [`DiskSlot`].
     sessions: Mutex<Vec<DiskSession>>,
@@ -122,7 +120,6 @@ impl Disks {
             metrics,
             devices: Mutex::default(),
             cores: Cores::default(),
-            turns: std::array::from_fn(|_| turns::Turns::new()),
             sessions: Mutex::default(),
         })
     }
@@ -363,12 +360,8 @@ impl Disks {
     ) -> Option<String> {
         let (mut completions, mut failure) = (Vec::new(), None);
         loop {
-            let at_once = hawser_storage::knob!("TURNS", 0) as usize;
-            let takes_turns = work_queue == WorkQueue::Journal && at_once > 0;
-            let turn = takes_turns.then(|| self.turns[slot.0 as usize % at_once].wait()).flatten();
-            let (now, next_beat) = (clock::now(), self.timetable.next_beat(slot.0.into()));
+            let (now, next_beat) = (clock::now(), self.timetable.next_beat());
             let worked = work(&disk, work_queue, now, &mut completions);
-            turn.into_iter().for_each(parking_lot::MutexGuard::unlock_fair);
             let has_fsynced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
             for completion in &completions {
                 if let Completion::Failed { reason } = completion {
@@ -379,7 +372,7 @@ impl Disks {
             let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
             self.events.send_all(completions.drain(..).map(event));
             if has_fsynced {
-                sleep_until(next_beat.max(now.instant + Duration::from_micros(hawser_storage::knob!("LEAST", 0))));
+                sleep_until(next_beat);
             }
             if !worked && !disk.wait(work_queue, clock::now()) {
                 return failure;

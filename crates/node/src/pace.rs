@@ -73,9 +73,9 @@ pub struct Pace {
 
 impl Timetable {
     /// It comes after the look in the middle of a round, by when that look's step has usually ended.
-    pub fn next_beat(&self, slot: u64) -> Instant {
+    pub fn next_beat(&self) -> Instant {
         let Lengths { round, look, beat, .. } = *self.0.lock();
-        next_multiple(beat, round / 2 + look * hawser_storage::knob!("PHASE", 66) as u32 / 100 + round * (slot * hawser_storage::knob!("STAGGER", 0)) as u32)
+        next_multiple(beat, round / 2 + look * 2 / 3)
     }
 
     /// It comes between two looks, so that each side finds what the other has just left for it.
@@ -176,7 +176,6 @@ impl Pace {
 
 /// All of a link's messages are taken alike, so they keep their order.
 fn is_replication(event: &Event) -> bool {
-    hawser_storage::knob!("LOOK", 0) == 1 && matches!(event, Event::Disk { .. }) ||
     matches!(event, Event::Message { message, .. } if message.channel() == Channel::Live)
 }
 
