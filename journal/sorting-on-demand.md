@@ -47,7 +47,7 @@ A catalog that was made up with the sizes that each rule gives, timed on one cor
 | 16 TB, 4,000, filling | 238,450 | 3,960,000; 524,000 | 534; 72 | 592; 50 | 1,397; 145 |
 
 A segment takes about 200 bytes of memory. No journal file stays open, and a restart lists the old ones but reads none. A survey holds the lock that writes need, so it rests a tick for each 10,000 items, but each checkpoint takes one too.
-**The last row is still too much:** two copies of 72 MB for each eight files are 28% of the writes. Only a checkpoint that writes what has changed would cure that. No disk with real terabytes was run.
+**The last row is still too much:** two copies of 72 MB for each eight files are 28% of the writes. [Writing only what has changed](checkpoints-in-chunks.md) has since cured that. No disk with real terabytes was run.
 
 ## What readers get
 

@@ -80,37 +80,59 @@ pub struct Allocator {
     reported_credit_bytes: u64,
 }
 
+/// What the reserve depends on. All but `new_files` are in bytes.
+#[derive(Clone, Copy, Default)]
+pub struct Holdings {
+    largest_file: u64,
+    largest_segment: u64,
+    largest_compacted: u64,
+    stored: u64,
+    rewrites: u64,
+    checkpoint: u64,
+    new_files: u64,
+}
+
+impl Holdings {
+    /// Goes through every segment of every replica, so it is not for each write.
+    pub fn of(catalog: &Catalog) -> Self {
+        let largest_file = catalog.contents.sealed.values().copied().fold(0, Ord::max);
+        let mut sum = Self { largest_file, ..Self::default() };
+        for (&replica_id, log) in catalog.logs() {
+            let largest = log.history.segments().values().map(|it| it.size()).max();
+            let compacted = catalog.policy(replica_id).compaction.and(largest);
+            sum.largest_segment = sum.largest_segment.max(largest.unwrap_or(0));
+            sum.largest_compacted = sum.largest_compacted.max(compacted.unwrap_or(0));
+            sum.stored += log.history.bytes();
+            sum.rewrites += rewrite_bytes(log);
+            sum.checkpoint += checkpoint_bytes(log);
+            sum.new_files += u64::from(largest.is_some());
+        }
+        sum
+    }
+}
+
 impl Allocator {
     pub fn new(catalog: &Catalog, open_file_bytes: u64) -> Self {
         let (file_bytes, least_file_bytes) =
             (catalog.options.journal_file_bytes, Size::least(&catalog.options).total());
         let mut new = Self { file_bytes, least_file_bytes, ..Self::default() };
-        new.size_reserve(catalog, open_file_bytes);
+        new.size_reserve(Holdings::of(catalog), open_file_bytes);
         new
     }
 
-    /// The reserve grows with what the disk holds. This goes through all logs, so it is not for
-    /// each write.
-    pub fn size_reserve(&mut self, catalog: &Catalog, open_file_bytes: u64) {
-        let largest_file =
-            catalog.contents.sealed.values().copied().fold(open_file_bytes, Ord::max);
-        let largest_file = largest_file.min(self.file_bytes + OVERRUN_BYTES);
-        let (mut rewrites, mut checkpoint, mut new_files) = (0, 0, 0);
-        let (mut largest_segment, mut stored) = (0, 0);
-        self.compaction_bytes = 0;
-        for (&replica_id, log) in catalog.logs() {
-            let segments = log.history.segments().values();
-            rewrites += rewrite_bytes(log);
-            checkpoint += checkpoint_bytes(log);
-            new_files += u64::from(segments.len() > 0);
-            let is_compacted = catalog.policy(replica_id).compaction.is_some();
-            for size in segments.map(|it| it.size()) {
-                (largest_segment, stored) = (size.max(largest_segment), stored + size);
-                if is_compacted {
-                    self.compaction_bytes = self.compaction_bytes.max(size);
-                }
-            }
-        }
+    /// The reserve grows with what the disk holds.
+    pub fn size_reserve(&mut self, holdings: Holdings, open_file_bytes: u64) {
+        let Holdings {
+            largest_file,
+            largest_segment,
+            largest_compacted,
+            stored,
+            rewrites,
+            checkpoint,
+            new_files,
+        } = holdings;
+        let largest_file = largest_file.max(open_file_bytes).min(self.file_bytes + OVERRUN_BYTES);
+        self.compaction_bytes = largest_compacted;
         self.standby_bytes =
             largest_segment.min((stored / STORED_PER_STANDBY_BYTE).saturating_sub(self.file_bytes));
         let sorted_bytes = largest_file + (new_files * BLOCK).min(largest_file);

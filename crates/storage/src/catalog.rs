@@ -13,6 +13,7 @@ mod lost;
 mod pages;
 mod placing;
 mod saved;
+mod segments;
 mod sequel;
 mod survey;
 mod transient;
@@ -20,6 +21,7 @@ mod unfiled;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use hawser_format::FeatureLevel;
 use hawser_model::metadata::Witness;
@@ -89,9 +91,9 @@ pub struct Contents {
     /// Where the next group commit goes.
     pub head: JournalPosition,
     /// The journal's files before the head's, and their sizes.
-    pub sealed: BTreeMap<JournalId, u64>,
+    pub sealed: Arc<BTreeMap<JournalId, u64>>,
     /// Those of them that have been given holes, if they needed any.
-    pub punched: BTreeMap<JournalId, Punched>,
+    pub punched: Arc<BTreeMap<JournalId, Punched>>,
     /// Every file id that has been given out is less than this, which is even.
     pub next_file: FileId,
     /// The disk's *position*: the number of broker writes that it has applied. It leaps ahead when
@@ -115,10 +117,10 @@ pub struct Contents {
 
 hawser_format::schema! {
     struct Contents {
-        0 head: JournalPosition, 1 sealed: BTreeMap<JournalId, u64>, 2 next_file: FileId,
+        0 head: JournalPosition, 1 sealed: Arc<BTreeMap<JournalId, u64>>, 2 next_file: FileId,
         3 position: u64, 4 witness: Option<Witness>, 5 closed_by: Option<BrokerEpoch>, 6 lossy: bool,
         7 lost_tails: Vec<ReplicaId>, 8 logs: BTreeMap<ReplicaId, Log>,
-        10 damaged_end: bool, 11 punched: BTreeMap<JournalId, Punched> [optional],
+        10 damaged_end: bool, 11 punched: Arc<BTreeMap<JournalId, Punched>> [optional],
         17 level: FeatureLevel,
     }
 }
@@ -154,6 +156,12 @@ impl Contents {
         Self { head: JournalId(0).at(BLOCK), ..Self::default() }
     }
 
+    /// How many segments and sealed files it has.
+    pub fn items(&self) -> u64 {
+        let segments = self.logs.values().map(|log| log.history.segments().len());
+        (self.sealed.len() + segments.sum::<usize>()) as u64
+    }
+
     /// Whether it keeps the invariants that the rest of the crate relies on. A checksum shows only
     /// that a checkpoint is as it was written, and bad memory may have damaged it before that.
     pub fn is_consistent(&self) -> bool {
@@ -184,18 +192,26 @@ impl Catalog {
         &self.contents.logs
     }
 
-    /// A copy of what a checkpoint and its [`Survey`] need, so that they can do without the disk's lock.
+    /// A copy of what a checkpoint and a [`Survey`] need, so that they can do without the disk's lock. It shares
+    /// the maps of segments and of files, each of which is copied only if it changes meanwhile.
     pub fn snapshot(&self) -> Self {
         assert!(self.unfiled.is_empty(), "a log is copied before it has all its batches");
         let (contents, options) = (self.contents.clone(), self.options.clone());
         let (unsaved, outlined) = (self.unsaved.clone(), self.outlined.clone());
-        Self { contents, options, unsaved, outlined, ..Self::default() }
+        let (policies, demands) = (self.policies.clone(), self.demands.clone());
+        Self { contents, options, policies, demands, unsaved, outlined, ..Self::default() }
+    }
+
+    /// Whether it has so many segments and files that going through them would hold writes up.
+    pub fn is_large(&self) -> bool {
+        self.contents.items() >= self.options.large_catalog_items()
     }
 
     /// Forgets a sealed file. Returns its end, and its holes.
     pub fn drop_file(&mut self, id: JournalId) -> (u64, Option<Punched>) {
-        let end = self.contents.sealed.remove(&id).expect("only a checkpoint drops files");
-        (end, self.contents.punched.remove(&id))
+        let Contents { sealed, punched, .. } = &mut self.contents;
+        let end = Arc::make_mut(sealed).remove(&id).expect("only a checkpoint drops files");
+        (end, Arc::make_mut(punched).remove(&id))
     }
 
     pub fn policy(&self, replica_id: ReplicaId) -> Policy {
@@ -335,7 +351,7 @@ impl Catalog {
     /// Seals the head's file, and moves the head to the file `next`.
     pub fn continue_in(&mut self, next: JournalId) {
         let sealed = std::mem::replace(&mut self.contents.head, next.at(BLOCK));
-        self.contents.sealed.insert(sealed.file, sealed.byte);
+        Arc::make_mut(&mut self.contents.sealed).insert(sealed.file, sealed.byte);
         self.outlined.insert(sealed.file);
     }
 

@@ -161,6 +161,6 @@ impl Import {
         assert!(catalog.contents.is_consistent(), "the imported logs are inconsistent");
         let mut files = CheckpointFiles::default();
         let bytes = files.encode(&folder.label, &catalog.contents);
-        files.write(&*folder.fs, &bytes)
+        files.write(&*folder.fs, &bytes).map(drop)
     }
 }

@@ -38,7 +38,7 @@ use self::scrub::Scrub;
 pub use self::scrub::{Bookmark, SegmentCheck};
 use self::sorter::Sorter;
 use self::turns::{Pacing, Turns};
-use crate::allocator;
+use crate::allocator::{self, Holdings};
 use crate::catalog::{Catalog, Survey};
 use crate::checkpoint::CheckpointFiles;
 use crate::command::Completion;
@@ -49,7 +49,7 @@ use crate::fs::Space;
 use crate::pacer::{Class, Cost, Pacer};
 use crate::reserve::Grant;
 
-/// Writes wait for a survey. So one of more segments and files than this is followed by a rest.
+/// A survey of more segments and files than this is followed by a rest, which bounds its share of a core.
 const SURVEYED_PER_TICK: u64 = 10_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,6 +85,23 @@ pub struct Maintenance {
     /// Whether the use of the journal may have changed since it was last surveyed.
     needs_survey: bool,
     next_survey: Instant,
+    holdings: Holdings,
+    /// Set while a survey must come before any other job.
+    due_survey: Option<Occasion>,
+}
+
+/// What a survey follows.
+enum Occasion {
+    Tick(Tick),
+    Pass,
+    Holes,
+}
+
+/// What the second half of a tick needs of the first.
+struct Tick {
+    space: Space,
+    changed: BTreeSet<ReplicaId>,
+    is_strained: bool,
 }
 
 pub struct Job {
@@ -99,6 +116,12 @@ enum Work {
     Tick {
         space: Space,
         has_index: bool,
+    },
+    /// Surveys a copy of the catalog, so that writes need not wait for it.
+    Survey {
+        snapshot: Option<Box<Catalog>>,
+        found: Box<(Survey, Holdings)>,
+        occasion: Occasion,
     },
     Checkpoint(checkpointer::Job),
     Remove(removal::Job),
@@ -144,6 +167,8 @@ impl Maintenance {
             has_lost: false,
             needs_survey: true,
             next_survey: now,
+            holdings: Holdings::of(catalog),
+            due_survey: None,
         }
     }
 
@@ -165,7 +190,14 @@ impl Maintenance {
         if self.sorter.note_head(cx.catalog.head().file, cx.now.instant) {
             self.sorter.ask_for_saves(cx);
             self.needs_survey = true;
-            cx.allocator.size_reserve(cx.catalog, cx.commits.open_file_bytes());
+            // One more file changes little of what a large disk holds, and writes would wait for the count.
+            if cx.is_space_tight() || !cx.catalog.is_large() {
+                self.holdings = Holdings::of(cx.catalog);
+            }
+            cx.allocator.size_reserve(self.holdings, cx.commits.open_file_bytes());
+        }
+        if let Some(job) = self.survey_job(cx) {
+            return Some(job);
         }
         // Two ticks never follow each other while there is other work, or on a very slow disk there
         // would be nothing but ticks.
@@ -199,8 +231,19 @@ impl Maintenance {
                     pacer.begin(class, cx.now.instant);
                 }
                 return Some(self.job_for(work, class, cx));
+            } else if let Some(job) = self.survey_job(cx) {
+                return Some(job);
             }
         }
+    }
+
+    fn survey_job(&mut self, cx: &Context) -> Option<Job> {
+        let (occasion, snapshot) = (self.due_survey.take()?, Some(cx.catalog.snapshot().into()));
+        Some(self.job_for(
+            Work::Survey { snapshot, found: Box::default(), occasion },
+            Class::Upkeep,
+            cx,
+        ))
     }
 
     fn job_for(&self, work: Work, class: Class, cx: &Context) -> Job {
@@ -271,7 +314,7 @@ impl Maintenance {
             Task::Punch => {
                 let job = self.checkpointer.holes.next_job(cx);
                 if job.is_none() {
-                    self.survey(cx);
+                    self.survey(Occasion::Holes, cx);
                 }
                 job.map(|job| Work::Punch(Box::new(job)))
             }
@@ -282,9 +325,7 @@ impl Maintenance {
             Task::Sort => {
                 let job = self.sorter.next_job(cx);
                 if job.is_none() {
-                    self.survey(cx);
-                    // The file that has been sorted is freed only after the rewrite.
-                    self.resting.extend((!cx.commits.stranded.is_empty()).then_some(Task::Sort));
+                    self.survey(Occasion::Pass, cx);
                 }
                 job.map(|job| Work::Sort(Box::new(job)))
             }
@@ -305,6 +346,7 @@ impl Maintenance {
         let mut rest = |task| self.resting.extend((!had_space).then_some(task));
         match job.work {
             Work::Tick { space, has_index, .. } => return self.tick(space, has_index, pacer, cx),
+            Work::Survey { found, occasion, .. } => return self.end_survey(*found, occasion, cx),
             Work::Checkpoint(job) => {
                 if matches!(job, checkpointer::Job::Catalog { .. }) {
                     rest(Task::Checkpoint);
@@ -346,9 +388,15 @@ impl Maintenance {
         cx.catalog.demands.retain(|_, it| it.until > cx.now.instant);
         self.needs_survey |= self.sorter.next_review_at().is_some_and(|it| it <= cx.now.instant);
         self.needs_survey |= !changed.is_empty();
+        let tick = Tick { space, changed, is_strained: pacer.is_strained(cx.now.instant) };
         if cx.allocator.is_full() || self.needs_survey && cx.now.instant >= self.next_survey {
-            self.survey(cx);
+            self.survey(Occasion::Tick(tick), cx);
+        } else {
+            self.end_tick(tick, cx);
         }
+    }
+
+    fn end_tick(&mut self, Tick { space, changed, is_strained }: Tick, cx: &mut Context) {
         cx.commits.tick(cx.allocator.is_full() && self.sorter.review.is_wasteful);
         self.sorter.ask_for_saves(cx);
         take(&mut cx.catalog.emptied).into_iter().for_each(|id| self.retainer.forget_dates(id));
@@ -357,19 +405,45 @@ impl Maintenance {
         let sizes = changed.into_iter().filter_map(size).collect();
         self.free_space.report_usage(sizes, space, self.sorter.review.backlog_bytes, cx.out);
         self.rereader.tick(self.has_lost, cx);
-        self.scrub.tick(!pacer.is_strained(cx.now.instant), cx);
+        self.scrub.tick(!is_strained, cx);
     }
 
-    fn survey(&mut self, cx: &mut Context) {
-        cx.allocator.size_reserve(cx.catalog, cx.commits.open_file_bytes());
-        let survey = Survey::of(cx.catalog);
+    /// Writes wait for a survey that is made at once. So that is done only on a disk which takes none, or where it
+    /// is as quick as the copy that a job would need.
+    fn survey(&mut self, occasion: Occasion, cx: &mut Context) {
+        self.needs_survey = false;
+        if cx.allocator.is_full() || !cx.catalog.is_large() {
+            self.end_survey(survey_of(cx.catalog), occasion, cx);
+        } else {
+            self.due_survey = Some(occasion);
+        }
+    }
+
+    fn end_survey(
+        &mut self,
+        (survey, holdings): (Survey, Holdings),
+        occasion: Occasion,
+        cx: &mut Context,
+    ) {
+        self.holdings = holdings;
+        self.review(&survey, cx);
+        match occasion {
+            Occasion::Tick(tick) => self.end_tick(tick, cx),
+            // The file that has been sorted is freed only after the rewrite.
+            Occasion::Pass if !cx.commits.stranded.is_empty() => self.resting.push(Task::Sort),
+            Occasion::Pass | Occasion::Holes => {}
+        }
+    }
+
+    fn review(&mut self, survey: &Survey, cx: &mut Context) {
+        cx.allocator.size_reserve(self.holdings, cx.commits.open_file_bytes());
         let items = survey.segments + cx.catalog.contents.sealed.len() as u64;
         let rest = cx.catalog.options.tick * (items / SURVEYED_PER_TICK) as u32;
-        (self.needs_survey, self.next_survey) = (false, cx.now.instant + rest);
+        self.next_survey = cx.now.instant + rest;
         self.checkpointer.is_wanted |= !survey.unused.is_empty();
         (self.has_lost, cx.catalog.segments) = (survey.has_lost, survey.segments);
-        self.sorter.review(&survey, cx);
-        self.checkpointer.holes.review(&survey, &self.sorter.review);
+        self.sorter.review(survey, cx);
+        self.checkpointer.holes.review(survey, &self.sorter.review);
         let sorted_before = survey.oldest_unsorted().unwrap_or(cx.catalog.head().file);
         cx.commits.stranded = match cx.allocator.is_full() && self.sorter.review.is_wasteful {
             true => rewrite::stranded(cx.catalog, sorted_before),
@@ -395,6 +469,10 @@ impl Maintenance {
     }
 }
 
+fn survey_of(catalog: &Catalog) -> (Survey, Holdings) {
+    (Survey::of(catalog), Holdings::of(catalog))
+}
+
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         let (reserve, grant) = (&files.folder.reserve, self.grant);
@@ -403,6 +481,10 @@ impl Job {
                 files.indexes.tick();
                 (*space, *has_index) = (files.folder.inspect()?, files.indexes.has_any_to_store());
                 reserve.fit(grant, space.free_bytes).map(|()| Cost::default())?
+            }
+            Work::Survey { snapshot, found, .. } => {
+                **found = survey_of(&snapshot.take().expect("a job runs once"));
+                Cost::default()
             }
             Work::Punch(job) => {
                 let cost = job.run(files)?;

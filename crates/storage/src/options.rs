@@ -103,6 +103,11 @@ impl Options {
         self.sort_delay.unwrap_or(10 * self.tick)
     }
 
+    /// With so many segments and journal files a catalog is surveyed apart, and checkpointed in chunks: usually 1,280.
+    pub(crate) fn large_catalog_items(&self) -> u64 {
+        (self.checkpoint_bytes_per_file / 512).max(1)
+    }
+
     /// How much a background job reads or writes before it lets another have a turn: usually 1 MiB.
     pub(crate) fn piece_bytes(&self) -> u64 {
         self.journal_file_bytes / 64

@@ -99,7 +99,7 @@ impl Segment {
 
     /// The bytes that it takes, in its file and in the journal.
     pub fn size(&self) -> u64 {
-        self.sorted.bytes + self.unsorted.map_or(0, |unsorted| unsorted.bytes)
+        self.sorted.bytes.saturating_add(self.unsorted.map_or(0, |unsorted| unsorted.bytes))
     }
 
     /// Whether its fields agree with each other.

@@ -10,20 +10,22 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use hawser_model::Offset;
 use hawser_model::prefetch::prefetch;
 
+use super::segments::Segments;
 use super::transient::Transient;
 use crate::name::{FileId, JournalId};
 use crate::segment::{Segment, Sorted};
 
+/// A clone shares its maps, until one of the two changes.
 #[derive(Clone, Default)]
 pub struct History {
     /// By first offset.
-    extents: BTreeMap<Offset, Extent>,
-    /// Boxed, since most replicas have one or two, and a node of the map has room for eleven.
-    segments: BTreeMap<FileId, Box<Segment>>,
+    extents: Arc<BTreeMap<Offset, Extent>>,
+    segments: Segments,
     /// The segments that have been released, until their files have been marked as garbage.
     pub released: Transient<Vec<FileId>>,
 }
@@ -36,7 +38,7 @@ struct Extent {
 
 hawser_format::schema! {
     struct History {
-        0 extents: BTreeMap<Offset, Extent>, 1 segments: BTreeMap<FileId, Box<Segment>>,
+        0 extents: Arc<BTreeMap<Offset, Extent>>, 1 segments: Segments,
         2 released: Transient<Vec<FileId>>,
     }
     fixed Extent { end: Offset, segment: FileId }
@@ -44,7 +46,7 @@ hawser_format::schema! {
 
 impl History {
     pub fn bytes(&self) -> u64 {
-        self.segments.values().map(|it| it.size()).sum()
+        self.segments.bytes()
     }
 
     pub fn segments(&self) -> &BTreeMap<FileId, Box<Segment>> {
@@ -73,7 +75,10 @@ impl History {
 
     /// See [`Segment::note_sorted`]. The segment may have been released meanwhile.
     pub fn note_sorted(&mut self, id: FileId, sorted: Sorted, rest: JournalId) {
-        self.segments.entry(id).and_modify(|segment| segment.note_sorted(sorted, rest));
+        if let Some(mut segment) = self.segments.get(&id).map(|it| **it) {
+            segment.note_sorted(sorted, rest);
+            self.segments.put(segment);
+        }
     }
 
     /// Makes a segment that is wholly in the journal the unsorted part of the one before it, if that is wholly
@@ -87,10 +92,10 @@ impl History {
         self.extents.get(&later.start).filter(|it| (it.segment, it.end) == (id, later.end))?;
         let earlier = self.ending_at(later.start).filter(|it| it.unsorted.is_none())?;
         let joined = Some(earlier.followed_by(&later)?).filter(may_be)?;
-        self.segments.remove(&id);
+        self.segments.remove(id);
         // A copy that ran out of space may have begun its file.
         self.released.0.push(id);
-        self.extents.remove(&later.start);
+        Arc::make_mut(&mut self.extents).remove(&later.start);
         self.store(later.start, joined);
         Some(joined.id)
     }
@@ -123,23 +128,25 @@ impl History {
         if self.extents.last_key_value().is_some_and(|(_, last)| last.end > from) {
             self.cut(from..segment.end, |_| true);
         }
-        **self.segments.entry(segment.id).or_insert_with(|| segment.into()) = segment;
+        self.segments.put(segment);
         self.assign(from..segment.end, segment.id);
     }
 
     /// Gives a range that has no extent back to its segment, which is registered if it was released.
     pub fn restore(&mut self, range: Range<Offset>, segment: Segment) {
-        self.segments.entry(segment.id).or_insert_with(|| segment.into());
-        let mut next =
-            self.extents.extract_if(range.end..=range.end, |_, it| it.segment == segment.id);
+        if !self.segments.contains_key(&segment.id) {
+            self.segments.put(segment);
+        }
+        let mut next = Arc::make_mut(&mut self.extents)
+            .extract_if(range.end..=range.end, |_, it| it.segment == segment.id);
         let end = next.next().map_or(range.end, |(_, next)| next.end);
         self.assign(range.start..end, segment.id);
     }
 
     fn assign(&mut self, Range { start, end }: Range<Offset>, segment: FileId) {
-        match self.extents.range_mut(..start).next_back() {
+        match Arc::make_mut(&mut self.extents).range_mut(..start).next_back() {
             Some((_, last)) if last.end == start && last.segment == segment => last.end = end,
-            _ => _ = self.extents.insert(start, Extent { end, segment }),
+            _ => _ = Arc::make_mut(&mut self.extents).insert(start, Extent { end, segment }),
         }
     }
 
@@ -154,10 +161,11 @@ impl History {
         let hit: Vec<_> = hit.map(|(extent, segment)| (extent, segment.id)).collect();
         let mut lost = Vec::new();
         for (extent, segment) in hit {
-            self.extents.remove(&extent.start);
+            Arc::make_mut(&mut self.extents).remove(&extent.start);
             for kept in [extent.start..range.start, range.end..extent.end] {
                 if !kept.is_empty() {
-                    self.extents.insert(kept.start, Extent { end: kept.end, segment });
+                    Arc::make_mut(&mut self.extents)
+                        .insert(kept.start, Extent { end: kept.end, segment });
                 }
             }
             self.release_if_unused(segment);
@@ -168,15 +176,17 @@ impl History {
 
     /// Drops the extents that end at or before this offset.
     pub fn drop_before(&mut self, offset: Offset) {
-        while let Some(first) = self.extents.first_entry().filter(|it| it.get().end <= offset) {
-            let segment = first.remove().segment;
+        while let Some((_, &Extent { segment, .. })) =
+            self.extents.first_key_value().filter(|it| it.1.end <= offset)
+        {
+            Arc::make_mut(&mut self.extents).pop_first();
             self.release_if_unused(segment);
         }
     }
 
     fn release_if_unused(&mut self, id: FileId) {
         if self.extents(self.segments[&id].range()).all(|(_, owner)| owner.id != id) {
-            self.segments.remove(&id);
+            self.segments.remove(id);
             self.released.0.push(id);
         }
     }

@@ -94,7 +94,8 @@ mod tests {
         let files_at = |level, sealed| {
             let mut catalog = Catalog::default();
             catalog.contents.level = FeatureLevel::new(level);
-            catalog.contents.sealed = (0..sealed).map(|it| (JournalId(it), 1)).collect();
+            catalog.contents.sealed =
+                std::sync::Arc::new((0..sealed).map(|it| (JournalId(it), 1)).collect());
             catalog.generation_files()
         };
         assert_eq!([0, 200, 5000, 100_000].map(|it| files_at(5, it)), [8, 16, 256, 256]);

@@ -200,7 +200,7 @@ impl Survey {
             (open.files, open.bytes) = (1, head.byte);
         }
         let mut generations = self.generations.iter_mut().peekable();
-        for (&file, &end) in &catalog.contents.sealed {
+        for (&file, &end) in catalog.contents.sealed.iter() {
             while let Some((_, step)) = steps.next_if(|&(at, _)| at <= file) {
                 counts = std::array::from_fn(|kind| counts[kind] + step[kind]);
             }

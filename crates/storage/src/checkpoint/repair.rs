@@ -93,9 +93,10 @@ mod tests {
             disk: hawser_model::DiskId::new(1),
             owner,
         };
-        let sealed = (0..journal_files).map(|file| (JournalId(file), 1 << 20)).collect();
-        let contents = Contents { sealed, ..Contents::of_new_disk() };
-        CheckpointFiles { intact: 0, serial: 0 }.encode(&label, &contents)
+        let sealed = (0..journal_files).map(|file| (JournalId(file), 1 << 20));
+        let contents =
+            Contents { sealed: std::sync::Arc::new(sealed.collect()), ..Contents::of_new_disk() };
+        CheckpointFiles::default().encode(&label, &contents)
     }
 
     #[track_caller]

@@ -14,6 +14,7 @@
 //! lock that writes need. A file that the copy does not need is never needed again.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_model::{Instant, ReplicaId};
@@ -21,7 +22,7 @@ use hawser_model::{Instant, ReplicaId};
 use super::context::Context;
 use super::holes::{self, Holes};
 use crate::catalog::{Catalog, Log, Punched, Survey};
-use crate::checkpoint::CheckpointFiles;
+use crate::checkpoint::{CheckpointFiles, Chunking};
 use crate::files::Files;
 use crate::name::{JournalId, Name};
 use crate::pacer::Cost;
@@ -70,6 +71,7 @@ pub enum Job {
     },
     Catalog {
         files: CheckpointFiles,
+        chunking: Option<Chunking>,
         /// The job works out the other fields from it, while the journal goes on.
         snapshot: Option<Box<(Catalog, Option<holes::Order>)>>,
         unused: Vec<JournalId>,
@@ -129,7 +131,8 @@ impl Checkpointer {
         cx.catalog.has_new_marks = false;
         let snapshot = Some((cx.catalog.snapshot(), self.holes.order(cx)).into());
         let (unused, bytes, holes) = Default::default();
-        Job::Catalog { files: self.files, snapshot, unused, bytes, head, holes }
+        let chunking = (!cx.is_space_tight()).then(|| Chunking::of(&cx.catalog.options));
+        Job::Catalog { files: self.files.clone(), chunking, snapshot, unused, bytes, head, holes }
     }
 
     pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
@@ -189,8 +192,8 @@ impl Checkpointer {
                     for (id, end, punched) in
                         self.freed.extract_if(.., |it| it.0 < cx.commits.checkpointed)
                     {
-                        contents.sealed.insert(id, end);
-                        contents.punched.extend(punched.map(|it| (id, it)));
+                        Arc::make_mut(&mut contents.sealed).insert(id, end);
+                        Arc::make_mut(&mut contents.punched).extend(punched.map(|it| (id, it)));
                     }
                     self.holes.begin_without_checkpoint(cx);
                 }
@@ -221,16 +224,16 @@ impl Job {
                 *file = file.append(folder, *replica_id, std::slice::from_ref(body))?;
                 Ok(Cost::of_write(2 * body.len() as u64))
             }
-            Self::Catalog { files, snapshot, unused, bytes, holes, .. } => {
+            Self::Catalog { files, chunking, snapshot, unused, bytes, holes, .. } => {
                 if let Some((mut catalog, order)) = snapshot.take().map(|it| *it) {
                     let survey = Survey::of(&catalog);
                     *holes = order.map(|it| it.plan(&survey, &catalog));
                     *unused = survey.unused;
                     unused.iter().for_each(|&id| _ = catalog.drop_file(id));
-                    *bytes = files.encode(&folder.label, &catalog.contents);
+                    *bytes = files.encode_in(*chunking, &folder.label, &catalog.contents);
                 }
-                files.write(&*folder.fs, bytes)?;
-                Ok(Cost { read_bytes: 0, written_bytes: 2 * bytes.len() as u64, operations: 6 })
+                let written_bytes = files.write(&*folder.fs, bytes)?;
+                Ok(Cost { read_bytes: 0, written_bytes, operations: 6 })
             }
         }
     }

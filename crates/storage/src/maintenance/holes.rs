@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use hawser_model::{Instant, Offset, ReplicaId};
 
@@ -170,7 +171,7 @@ impl Holes {
     pub fn finish(&mut self, job: Job, cx: &mut Context) {
         match (job.outcome, &mut self.round) {
             (Some(punched), _) => {
-                cx.catalog.contents.punched.insert(job.file, punched);
+                Arc::make_mut(&mut cx.catalog.contents.punched).insert(job.file, punched);
                 self.begun = Some(job).filter(|it| !it.holes.is_empty());
             }
             (None, round) => {

@@ -54,7 +54,7 @@ pub fn abandon_journal(
         }
     }
     let encoded = checkpoint_files.encode(&folder.label, contents);
-    let checkpoint_files = Mutex::new(*checkpoint_files);
+    let checkpoint_files = Mutex::new(checkpoint_files.clone());
     open.add_repair(move |folder| OpenFile::create(folder, next, size, &[]).map(drop));
     open.add_repair(move |folder| {
         let is_copied = copy_aside(folder, end)?;

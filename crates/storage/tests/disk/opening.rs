@@ -58,13 +58,13 @@ fn a_disk_in_use_is_refused() {
 fn a_newer_format_is_refused() {
     let mut rig = Rig::new();
     let mut checkpoint = rig.memory.read("a.checkpoint").unwrap();
-    checkpoint[12] += 1;
+    checkpoint[12] = 5;
     let size = u64::from_le_bytes(checkpoint[16..24].try_into().unwrap()) as usize;
     let sum = crc_fast::crc32_iscsi(&checkpoint[12..24 + size]);
     checkpoint[8..12].copy_from_slice(&sum.to_le_bytes());
     rig.overwrite("a.checkpoint", 0, &checkpoint);
 
-    assert!(matches!(rig.try_restart(), Err(OpenError::Refused(why)) if why.contains("format 4")));
+    assert!(matches!(rig.try_restart(), Err(OpenError::Refused(why)) if why.contains("format 5")));
 }
 
 #[test]
