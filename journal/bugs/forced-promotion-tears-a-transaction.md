@@ -1,8 +1,8 @@
 # A forced promotion can show a part of a transaction
 
-Status: open
+Status: not fixed
 
-Open, and known since the mirror was built. No fix keeps P99, by which a forced promotion keeps all that was copied.
+Known since the mirror was built. No fix keeps P99, by which a forced promotion keeps all that was copied.
 
 **Cause.** Each partition is copied by itself, so one may have a transaction's commit while another lacks even its records.
 
@@ -12,6 +12,7 @@ To hide it is therefore to hide every commit that is later than what the slowest
 | rejected by argument | why |
 |---|---|
 | Commit an open transaction if another partition has its producer's commit | More of its records may be missing here. And before transactions v2, Kafka's markers do not tell a producer's transactions apart |
+| Put the commits that cannot be proved whole in doubt, as [a restore](../restores-in-doubt.md) does | That withholds whole transactions too, and from every `read_committed` consumer at the moment of the failover. A restored topic has had no readers, but a copy has: they may have read the part already. And the groups' offsets, which are copied by themselves, would still be ahead of it or behind |
 
 **Tried.** [A prototype](../results/commits-held-back.patch) for a copy with one broker held each commit marker back until every fetcher had stored all up to that marker's timestamp.
 Four producers wrote each transaction to three of six partitions, the source's three brokers were killed 20 ms apart, and the promotion was forced.

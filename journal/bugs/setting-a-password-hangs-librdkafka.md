@@ -1,8 +1,8 @@
 # Setting a user's password can hang its transactional librdkafka producers
 
-Status: open
+Status: fixed, other
 
-Fixed for `hawser user set` with an unchanged password, and open for other tools. A hang in plain use, which `f8a60b92` has too. Broken promise P1. Nothing is lost. Found by a tester of the clients.
+A hang in plain use, which `f8a60b92` has too. Broken promise P1. Nothing is lost. Found by a tester of the clients.
 
 **How it showed.** `hawser user set` was repeated with an unchanged password. Of 12 idle producers on their defaults, 11 then hung in `send_offsets_to_transaction`, with 2.16.1 and with 2.17.0.
 None did with `metadata.recovery.strategy=none`. Kafka was not tried.
@@ -14,7 +14,7 @@ Over HTTP, about 6 of 1,000 requests that met 30 such changes got 401, and a `ha
 **Fix.** DescribeUserScramCredentials carries each salt in a tagged field of our own, and `hawser user set` keeps it. The same password then makes the same credential, which is no change.
 A salt is no secret, since anybody who begins a login is sent it. Deriving it from the cluster's id and the name would have let guesses be prepared before the user exists.
 
-**What is left.** `kafka-configs.sh` draws a new salt, and a node is sent only the salted password, so it cannot tell that it is the same. That ends every login, as a real change does.
-Spreading the closures over a second may spare librdkafka, and is untried. Each connection is closed at its own next request.
+`kafka-configs.sh` draws a new salt, and a node is sent only the salted password, so it cannot tell that it is the same. That ends every login, as a real change does, and an HTTP request that meets it gets 401.
+The producer that then hangs is [woken by its coordinator](librdkafka-hangs-after-a-short-blackout.md). Through five such changes none of 12 producers of 2.16.1 hung, and the longest stall was 5.1 s. So the closures are not spread over time, which would prolong a thief's login.
 
 **Test.** `setting_the_same_password_again_ends_no_login`.

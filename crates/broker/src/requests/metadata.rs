@@ -106,7 +106,7 @@ impl Responder {
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
         let mut audience = self.departed.audience(view, listener, asking.is_told_of_departed);
         // That is how Hawser's own programs learn which broker they have reached.
-        if header.client_id.as_deref() == Some(CLIENT_ID) {
+        if header.client_id.as_deref() == Some(CLIENT_ID) || sender.profile.keeps_its_controller {
             audience.controller = view.config.id;
         }
         let extras = Extras {

@@ -28,8 +28,9 @@ enum Library {
     /// Of version 1, or of none that can be told.
     OldLibrdkafka,
     KafkaPython3,
-    /// Java's and franz-go, which repeat any change after a closure.
-    Persistent,
+    /// This and the next repeat any change after a closure.
+    Java,
+    FranzGo,
     /// From version 1.62 on, which repeats any deletion after a closure.
     Sarama,
     Other,
@@ -40,6 +41,9 @@ enum Library {
 pub struct Profile {
     /// Metadata goes on listing a dead broker for a while. For librdkafka.
     pub lists_departed_brokers: bool,
+    /// Metadata names the broker that was asked as the controller, which the client can surely reach. Java's admin
+    /// client asks once in five minutes, so its changes still come on one connection.
+    pub keeps_its_controller: bool,
     /// A refused OffsetFetch has the only error after which librdkafka asks again.
     pub calls_offsets_unstable: bool,
     /// An abort waits for an AddPartitionsToTxn that it may have overtaken. For librdkafka.
@@ -87,7 +91,8 @@ impl Software {
             "" if (self.0, *request_version) == (Library::Unnamed, 0) => Library::LikeAiokafka,
             "" => self.0,
             "kafka-python" => Library::KafkaPython3,
-            "apache-kafka-java" | "kgo" => Library::Persistent,
+            "apache-kafka-java" => Library::Java,
+            "kgo" => Library::FranzGo,
             "sarama" if numbers_of(version) >= Some((1, 62)) => Library::Sarama,
             _ if !is_librdkafka => Library::Other,
             _ if major_of_librdkafka(version) >= Some(2) => Library::Librdkafka,
@@ -134,7 +139,8 @@ impl Software {
                 repeats_after_error: key == ApiKey::DeleteTopics,
                 ..none
             },
-            Library::Persistent => Profile { repeats_unseen: true, ..none },
+            Library::Java => Profile { repeats_unseen: true, keeps_its_controller: true, ..none },
+            Library::FranzGo => Profile { repeats_unseen: true, ..none },
             Library::Sarama => {
                 let is_deletion =
                     [ApiKey::DeleteGroups, ApiKey::OffsetDelete, ApiKey::DeleteTopics];

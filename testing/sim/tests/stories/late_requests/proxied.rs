@@ -238,6 +238,15 @@ fn all_brokers_name_one_controller_that_is_up() {
     assert_eq!([B, C].map(|it| named(&mut sim, it)), [B.get() as i32; 2]);
 }
 
+/// So Kafka's tools can drain the lowest broker when no client can reach it.
+#[test]
+fn java_is_told_of_a_controller_that_it_has_reached() {
+    let mut sim = Sim::with_brokers(3);
+    let admin = sim.open_as(B, "apache-kafka-java");
+    let named = sim.request_on(&admin, &MetadataRequest::default(), 9).unwrap().controller_id;
+    assert_eq!(*named, B.get() as i32);
+}
+
 #[test]
 fn no_copy_of_a_deletion_of_all_records_takes_those_that_followed_its_repeat() {
     let (mut sim, scans, mut truck) = three_replicas();
