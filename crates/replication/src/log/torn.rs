@@ -129,7 +129,7 @@ impl Log {
         let unmarked = unmarked.map(|(&producer, it)| {
             let after = search.markers.get(&producer).copied().unwrap_or_default();
             // The producer state has seen the marker, unless it is lost too.
-            let last = self.last_marker(producer).ok().flatten();
+            let last = self.producer_state.producers.get(producer).and_then(|it| it.last_marker());
             let last = last.filter(|it| it.follows(after) && !self.producer_state_is_lost());
             let found = TornTransaction { producer, offsets: it.offsets.clone() };
             (found, Suspects { after, last, has_committed: last.is_some() })
