@@ -26,6 +26,12 @@ const MOST_LOCKS: i64 = 100;
 const LOCK: Duration = Duration::from_secs(1);
 const VERSION: i16 = 2;
 const PAUSE: Duration = Duration::from_millis(100);
+/// Without a fault, all brokers hear of a new leader within this time of one another.
+const METADATA_LAG: Duration = Duration::from_secs(1);
+
+/// The same as [`KAFKA_SETTINGS`], for Hawser.
+pub const HAWSER_SETTINGS: [(&str, &str); 2] =
+    [("broker.share_groups", "true"), ("broker.coordinator.share.lock_duration.min", "1s")];
 
 /// What Kafka's brokers need, for a group to be given so short a lock.
 pub const KAFKA_SETTINGS: [&str; 1] = ["group.share.min.record.lock.duration.ms=1000"];
@@ -172,6 +178,7 @@ impl Run {
                     sleep(PAUSE);
                 }
             });
+            scope.spawn(|| self.watch_leaders(is_over));
             let acted = act();
             is_calm.store(true, Relaxed);
             let written = writers.map(|it| it.join().expect("a writer has panicked"));
@@ -186,6 +193,27 @@ impl Run {
             let served = members.into_iter().map(|it| it.join().expect("a member has panicked"));
             served.chain(written).fold(acted, Result::and)
         })
+    }
+
+    /// Notes the changes of leader that no fault has announced, as a balancer makes them.
+    fn watch_leaders(&self, is_over: &AtomicBool) {
+        let mut last = None::<(Time, Vec<i32>)>;
+        while !is_over.load(Relaxed) {
+            let asked_at = self.now();
+            if let Ok(epochs) = self.cluster.leader_epochs(&self.partitions)
+                && let Some((before, earlier)) = last.replace((asked_at, epochs.clone()))
+            {
+                let span = Span {
+                    from: before.saturating_sub(METADATA_LAG),
+                    until: self.now() + METADATA_LAG,
+                };
+                let history = &mut self.recorder.lock().history;
+                for place in (0..epochs.len()).filter(|&it| epochs[it] != earlier[it]) {
+                    history.disruptions.entry(self.partitions[place]).or_default().push(span);
+                }
+            }
+            sleep(PAUSE);
+        }
     }
 
     /// Reads the partitions of whichever broker leads the one at `place`.

@@ -79,7 +79,7 @@ struct Soak {
         long,
         value_enum,
         value_delimiter = ',',
-        default_value = "usual,sorting,unsorted,crowded,compacting,changing,secure,expiring,careless,tiered"
+        default_value = "usual,sorting,unsorted,crowded,compacting,changing,secure,expiring,careless,tiered,sharing"
     )]
     varieties: Vec<Variety>,
     /// Clusters at once, if there are three cores for each

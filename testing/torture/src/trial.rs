@@ -7,6 +7,7 @@
 mod locks;
 mod second_site;
 mod setup;
+mod sharing;
 mod slots;
 mod telling;
 mod upgrade;

@@ -75,6 +75,15 @@ impl Cluster {
         Ok(Partition { topic: found.context("no such topic")?.topic_id, index })
     }
 
+    pub fn leader_epochs(&self, partitions: &[Partition]) -> Result<Vec<i32>> {
+        let topics = self.metadata()?.topics;
+        let epoch = |&Partition { topic, index }: &Partition| {
+            let rows = &topics.iter().find(|it| it.topic_id == topic)?.partitions;
+            Some(rows.iter().find(|it| it.partition_index == index)?.leader_epoch)
+        };
+        partitions.iter().map(|it| epoch(it).context("a partition is not listed")).collect()
+    }
+
     /// Also returns the leader's id, and the partitions of that topic which it leads.
     pub fn connect_to_leader(
         &self,

@@ -20,6 +20,9 @@ const REPORT: &str = "report.txt";
 /// Runs the faults that `seed` draws.
 pub fn random(seed: u64, rounds: u32, variety: Variety) -> Result<Summary> {
     let outcome = run(Setup::from_seed(seed).varied(variety), |trial| {
+        if variety == Variety::Sharing {
+            return trial.share_through_random_faults(seed, rounds);
+        }
         let steps = plan::draw(seed, trial.scope, rounds);
         let (early, late) = steps.split_at(steps.len() / 2);
         early.iter().try_for_each(|step| trial.take(step))?;

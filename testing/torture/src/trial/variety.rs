@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hawser_share_judge::driver::HAWSER_SETTINGS;
+
 use crate::history::Event;
 use crate::nemesis::FileKind;
 use crate::record::Load;
@@ -56,6 +58,8 @@ pub enum Variety {
     TieredMirrored,
     /// Both sites of `tiered-mirrored` have the TLS, passwords and ACLs of `secure`
     SecureMirrored,
+    /// Two share groups work through the faults, and have a judge of their own
+    Sharing,
     /// Default settings, and enough bytes that journal files fill up. Takes gigabytes
     Heavy,
 }
@@ -74,6 +78,7 @@ impl Variety {
             | Self::Tiered
             | Self::TieredMirrored
             | Self::SecureMirrored => SORTING.to_vec(),
+            Self::Sharing => HAWSER_SETTINGS.to_vec(),
             Self::Unsorted => UNSORTED.to_vec(),
             Self::Crowded => CROWDED.to_vec(),
             Self::Expiring => EXPIRING.to_vec(),

@@ -7,7 +7,7 @@ use anyhow::Result;
 use hawser_torture::nemesis::Fault;
 use hawser_torture::trial::{Setup, Variety};
 
-use crate::{blackout, ride_out, tell, varied};
+use crate::{blackout, ride_out, seconds, tell, varied};
 
 fn moving(brokers: u32, variety: Variety) -> Setup {
     varied(Setup { brokers, moves: Some(1), ..Setup::default() }, variety)
@@ -53,4 +53,18 @@ fn tiered_history_stays_whole_while_the_store_fails_and_replicas_move_and_are_re
 #[test]
 fn a_mirror_ends_up_like_its_source_after_random_faults_at_both_sites() -> Result<()> {
     hawser_torture::trial::random(3, 5, Variety::Mirrored).map(|summary| println!("{summary}"))
+}
+
+/// Each broker in turn is lost, so every leader and every coordinator is.
+#[test]
+fn share_groups_keep_their_rules_through_the_loss_of_each_broker_and_a_blackout() -> Result<()> {
+    let faults = [Fault::Kill(1), Fault::Pause(2), Fault::Wipe(3), blackout(3)];
+    tell(varied(Setup::default(), Variety::Sharing), |trial| {
+        trial.share_through((1, faults.len() as u32), |trial, round| {
+            let fault = &faults[round as usize];
+            trial.inject(fault)?;
+            trial.sleep(seconds(2))?;
+            trial.lift(fault)
+        })
+    })
 }
