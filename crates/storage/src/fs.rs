@@ -132,9 +132,9 @@ pub trait File: Send + Sync {
     /// Hints that these bytes are about to be read.
     fn prefetch(&self, _range: Range<u64>) {}
 
-    /// Whether the byte at this position is known to be in the page cache.
-    fn is_cached(&self, _position: u64) -> bool {
-        false
+    /// Whether the byte at this position is in the page cache. `None` if the file system does not say.
+    fn is_cached(&self, _position: u64) -> Option<bool> {
+        None
     }
 }
 

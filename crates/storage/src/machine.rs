@@ -237,7 +237,8 @@ impl Machine {
         let piece_bytes = pacer.piece_bytes(Direction::Out, LEAST_READ_PIECE_BYTES, now);
         let lacks_operations = self.commits.cadence.lacks_operations();
         let is_limited = pacer.limits_reads(now);
-        let pace = reads::Pace { piece_bytes, is_limited, lacks_operations };
+        let is_slow = piece_bytes == LEAST_READ_PIECE_BYTES;
+        let pace = reads::Pace { piece_bytes, is_limited, is_slow, lacks_operations };
         let job = reads.next_job(catalog.filed(), &mut may_go, pace, out)?;
         if let Some((replica_id, priority)) = job.reader() {
             pacer.begin_read(replica_id, priority.into(), now);

@@ -65,6 +65,8 @@ pub struct Pace {
     pub piece_bytes: u64,
     /// Whether the device has met a limit, so that a job may ask no more of it than that either.
     pub is_limited: bool,
+    /// Whether it has so little to spare for reads that a job gets the least piece: about 100 MB a second.
+    pub is_slow: bool,
     pub lacks_operations: bool,
 }
 
@@ -116,11 +118,14 @@ impl Reads {
             return self.searches.next_piece(catalog, out).map(|it| Job::Search(it.into()));
         }
         let group = client.as_mut().unwrap_or(&mut self.bulk);
-        let Some(round) = group.next_round(catalog, &mut self.cursors, pace.piece_bytes, out)
+        let Some(mut round) = group.next_round(catalog, &mut self.cursors, pace.piece_bytes, out)
         else {
             self.clients.extend(client.filter(|it| it.len() > 0));
             return None;
         };
+        if pace.is_slow || pace.lacks_operations {
+            round.keep_to_page_cache();
+        }
         self.read_ahead.begin_job(pace);
         Some(Job::Read { round, client, read_ahead: take(&mut self.read_ahead) })
     }

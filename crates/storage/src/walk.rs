@@ -43,6 +43,8 @@ pub struct Walk {
     pub range: Range<Offset>,
     /// How segments' files are read, and those of the journal's large runs that are not cached.
     pub access: Access,
+    /// Whether nobody else is likely to want these batches, so that they need not enter the page cache.
+    pub is_read_once: bool,
     /// The walk stops before exceeding this many bytes, but goes through at least one batch.
     max_bytes: u64,
     /// It may read and skip this much to find its first batch, if that is more than usual.
@@ -126,6 +128,7 @@ impl Walk {
             sources,
             range,
             access: Access::Buffered,
+            is_read_once: false,
             max_bytes,
             seek_bytes: 0,
             only_collects: false,

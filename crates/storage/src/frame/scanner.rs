@@ -29,7 +29,7 @@ const MOST_UNMEASURED_BYTES: u64 = 16 << 20;
 pub struct Scanner {
     pub file: Option<Arc<dyn File>>,
     pub salt: Salt,
-    access: Access,
+    pub access: Access,
     /// Nothing beyond this position is read.
     pub end: u64,
     /// The least that is read at once.
@@ -74,6 +74,12 @@ impl Scanner {
     pub fn bytes(&mut self, range: Range<u64>) -> io::Result<Bytes> {
         let within = self.load(range)?;
         Ok(self.window.slice(within))
+    }
+
+    /// Unless the range can be had without another read, reads from its start up to `end`.
+    pub fn load_ahead(&mut self, range: Range<u64>, end: u64) -> io::Result<()> {
+        (self.end, self.read_ahead_bytes) = (end, end - range.start);
+        self.load(range).map(drop)
     }
 
     /// The bytes that can be had without another read.

@@ -220,7 +220,7 @@ impl File for BadSectorFile {
         self.inner.is_deleted()
     }
 
-    fn is_cached(&self, position: u64) -> bool {
+    fn is_cached(&self, position: u64) -> Option<bool> {
         self.inner.is_cached(position)
     }
 

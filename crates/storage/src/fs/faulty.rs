@@ -316,7 +316,7 @@ impl File for FaultyFile {
         self.inner.is_deleted()
     }
 
-    fn is_cached(&self, position: u64) -> bool {
+    fn is_cached(&self, position: u64) -> Option<bool> {
         self.inner.is_cached(position)
     }
 }

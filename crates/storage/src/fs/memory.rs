@@ -46,6 +46,7 @@ struct Folder {
     claimed: bool,
     operations: u64,
     transferred_bytes: u64,
+    directly_read_bytes: u64,
     time_per_operation: Duration,
     least_uncached_read: u64,
     uncached_bytes: u64,
@@ -120,6 +121,10 @@ impl MemoryFileSystem {
     /// How many bytes have been read and written.
     pub fn transferred_bytes(&self) -> u64 {
         self.folder.lock().transferred_bytes
+    }
+
+    pub fn directly_read_bytes(&self) -> u64 {
+        self.folder.lock().directly_read_bytes
     }
 
     pub fn image(&self) -> Image {
@@ -395,10 +400,15 @@ impl File for MemoryFile {
         }
         buffer[..size].copy_from_slice(&rest[..size]);
         folder.transferred_bytes += size as u64;
+        folder.directly_read_bytes += if self.access == Access::Direct { size as u64 } else { 0 };
         if folder.least_uncached_read > 0 {
             folder.uncached_bytes += folder.least_uncached_read.max(size as u64);
         }
         Ok(size)
+    }
+
+    fn is_cached(&self, _: u64) -> Option<bool> {
+        (self.fs.folder.lock().least_uncached_read > 0).then_some(false)
     }
 
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {

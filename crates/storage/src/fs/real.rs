@@ -363,10 +363,18 @@ impl File for RealFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn is_cached(&self, position: u64) -> bool {
+    fn is_cached(&self, position: u64) -> Option<bool> {
         let (mut byte, flags) = ([0], rustix::io::ReadWriteFlags::NOWAIT);
-        rustix::io::preadv2(&self.file, &mut [io::IoSliceMut::new(&mut byte)], position, flags)
-            == Ok(1)
+        match rustix::io::preadv2(
+            &self.file,
+            &mut [io::IoSliceMut::new(&mut byte)],
+            position,
+            flags,
+        ) {
+            Ok(1) => Some(true),
+            Err(rustix::io::Errno::AGAIN) => Some(false),
+            _ => None,
+        }
     }
 }
 

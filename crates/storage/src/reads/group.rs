@@ -199,6 +199,11 @@ impl Round {
         self.reach.is_some()
     }
 
+    /// For a device that is scarcer than the cores: whoever comes later should find the batches cached.
+    pub fn keep_to_page_cache(&mut self) {
+        self.readings.iter_mut().for_each(|it| it.walk.is_read_once = false);
+    }
+
     /// The bytes that it has found for each of its reads.
     pub fn found(&self) -> impl Iterator<Item = (ReplicaId, u64)> {
         self.readings.iter().map(|it| (it.read.replica_id, it.walk.bytes - it.read.bytes))

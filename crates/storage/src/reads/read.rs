@@ -18,6 +18,9 @@ use crate::name::JournalId;
 use crate::walk::{Cursor, Walk};
 
 const MOST_CURSORS: usize = 16_384;
+/// After a replica has been read at an earlier offset than last time, so many reads take it to have
+/// several readers.
+const READS_IN_COMPANY: u8 = 16;
 const BYTES_PER_READ_OF_HEADERS: u64 = 4 << 20;
 
 pub struct Read {
@@ -32,6 +35,8 @@ pub struct Read {
     cursor: Option<Cursor>,
     /// Whether it begins where an earlier read has ended, which shows that its reader moves on.
     pub(super) is_sequel: bool,
+    /// Whether its replica seems to have no other reader. `None` until it is first planned.
+    is_alone: Option<bool>,
     /// Whether a sweep has found that it is better walked by itself.
     pub(super) is_solitary: bool,
     /// The time that the sweeps have taken which it was part of.
@@ -52,7 +57,27 @@ pub enum Wanted {
 
 /// Where earlier reads ended, since that is where the next ones are likely to begin.
 #[derive(Default)]
-pub struct Cursors(Map<(ReplicaId, Offset), Cursor>);
+pub struct Cursors {
+    ends: Map<(ReplicaId, Offset), Cursor>,
+    /// Where a client last began to read each replica, and how many more reads count as in company.
+    latest: Map<ReplicaId, (Offset, u8)>,
+}
+
+impl Cursors {
+    /// Notes a client's read, and returns whether it seems to have the replica to itself.
+    fn note_read(&mut self, replica_id: ReplicaId, from: Offset) -> bool {
+        if self.latest.len() >= MOST_CURSORS {
+            self.latest.clear();
+        }
+        let in_company = match self.latest.get(&replica_id) {
+            Some(&(last, _)) if from <= last => READS_IN_COMPANY,
+            Some(&(_, left)) => left.saturating_sub(1),
+            None => 0,
+        };
+        self.latest.insert(replica_id, (from, in_company));
+        in_company == 0
+    }
+}
 
 impl Read {
     pub fn new(id: ReadId, replica_id: ReplicaId, range: Range<Offset>, wanted: Wanted) -> Self {
@@ -66,6 +91,7 @@ impl Read {
             bytes: 0,
             cursor: None,
             is_sequel: false,
+            is_alone: None,
             is_solitary: false,
             swept_for: Duration::ZERO,
             swept_from: None,
@@ -137,12 +163,17 @@ impl Read {
         let mut walk =
             Walk::plan(self.log(catalog)?, self.replica_id, self.reached..end, max_bytes)?;
         if self.cursor.is_none() {
-            self.cursor = cursors.0.remove(&(self.replica_id, self.reached));
+            self.cursor = cursors.ends.remove(&(self.replica_id, self.reached));
             self.is_sequel = self.cursor.is_some();
         }
         (walk.cursor, walk.bytes) = (self.cursor, self.bytes);
         walk.access = if self.is_for_client() { Access::Buffered } else { Access::Direct };
         walk.only_collects = true;
+        if matches!(self.wanted, Wanted::Batches { priority: Priority::Client, .. }) {
+            walk.is_read_once = *self
+                .is_alone
+                .get_or_insert_with(|| cursors.note_read(self.replica_id, self.reached));
+        }
         // A search for a retry seeks once for each window, and each step of a bisection is a read.
         if matches!(self.wanted, Wanted::Headers(_)) {
             walk.seek_bytes = BYTES_PER_READ_OF_HEADERS.min(4 * max_bytes);
@@ -184,12 +215,16 @@ impl Read {
     }
 
     pub(super) fn pass_over(self, cursors: &mut Cursors) -> Completion {
+        // It will be asked for again, which is no second reader.
+        if self.is_alone == Some(true) {
+            cursors.latest.remove(&self.replica_id);
+        }
         self.leave_cursor(cursors);
         let chunk = Chunk { range: self.reached..self.reached, batches: Vec::new() };
         Completion::Read { id: self.id, result: Ok(chunk) }
     }
 
-    fn leave_cursor(&self, Cursors(cursors): &mut Cursors) {
+    fn leave_cursor(&self, Cursors { ends: cursors, .. }: &mut Cursors) {
         if cursors.len() >= MOST_CURSORS {
             cursors.clear();
         }

@@ -101,7 +101,7 @@ impl Walker<'_> {
             (reached, earliest_file) = (last.stretch.offsets.end, file);
         }
         let (salt, mut on_file) = (self.files.folder.salt(Name::Journal(file)), None);
-        for run @ Run { stretch, greatest_time } in ahead {
+        for (place, run @ Run { stretch, greatest_time }) in ahead.iter().enumerate() {
             if self.next() >= end {
                 break;
             } else if stretch.offsets.start > self.next() {
@@ -125,6 +125,10 @@ impl Walker<'_> {
                 (_, Some(scanner)) => scanner,
                 (_, none) => none.insert(self.open_journal(file, ahead, end)?),
             };
+            if self.walk.is_read_once && scanner.access == Access::Direct {
+                scanner
+                    .load_ahead(stretch.bytes.clone(), self.adjoining(&ahead[place..], end).end)?;
+            }
             (scanner.end, scanner.read_ahead_bytes) = (stretch.bytes.end, run.bytes());
             let site = Site::Journal(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1));
             if self.walk_stretch(scanner, &mut stretch.clone(), end, site)?.is_break() {
@@ -141,8 +145,22 @@ impl Walker<'_> {
         (bytes.len() as u64 == run.bytes()).then(|| bytes.clone())
     }
 
+    /// The bytes of the first run, and of those that the walk will take straight after it.
+    fn adjoining(&self, runs: &[Run], end: Offset) -> Range<u64> {
+        let mut bytes = runs[0].stretch.bytes.clone();
+        for Run { stretch, .. } in &runs[1..] {
+            let fits = stretch.bytes.end - bytes.start <= self.walk.bytes_left();
+            if stretch.bytes.start != bytes.end || stretch.offsets.start >= end || !fits {
+                break;
+            }
+            bytes.end = stretch.bytes.end;
+        }
+        bytes
+    }
+
     /// Each run may be a read of its own from the device, so they are all asked for at once. Large ones
-    /// are first looked for in the page cache, and otherwise read as a segment's file would be.
+    /// are first looked for in the page cache. Filling that takes eight times the CPU of a direct read, so
+    /// it is left to those that others will want (`journal/cold-reads.md`).
     fn open_journal(&self, id: JournalId, runs: &[Run], end: Offset) -> io::Result<Scanner> {
         const MOST_PREFETCHED_RUNS: usize = 64;
         let open = |access| Scanner::open(&self.files.folder, Name::Journal(id), access, 0);
@@ -154,9 +172,21 @@ impl Walker<'_> {
         };
         let is_large = |run: &Run| run.bytes() >= self.files.options.large_run_bytes;
         // A page that is looked for is then read, so one says too little.
-        let is_cached = |run: &Run| {
-            (1..4).all(|n| file.is_cached(run.stretch.bytes.start + n * run.bytes() / 4))
+        let presence = |Range { start, end }| {
+            let mut found = (1..4).map(|n| file.is_cached(start + n * (end - start) / 4));
+            found.find(|it| *it != Some(true)).unwrap_or(Some(true))
         };
+        let is_cached = |run: &Run| presence(run.stretch.bytes.clone()) == Some(true);
+        if self.walk.is_read_once
+            && let first = self.adjoining(runs, end)
+            && first.end - first.start >= self.files.options.large_run_bytes
+        {
+            match presence(first) {
+                Some(false) => return open(Access::Direct),
+                Some(true) if runs[0].bytes() >= self.walk.bytes_left() / 2 => return Ok(scanner),
+                _ => {}
+            }
+        }
         if let Some(first) = runs.first().filter(|it| is_large(it))
             && self.walk.access == Access::Direct
         {

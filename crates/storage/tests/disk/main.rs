@@ -1,6 +1,7 @@
 //! A disk, driven from outside: stories, and a seeded comparison with a model.
 
 mod backlog;
+mod cold_reads;
 mod compaction;
 mod corrupt;
 mod damage;

@@ -171,7 +171,9 @@ impl Job {
             Self::Read { file: id, bytes, end, is_cached } => {
                 let mut scanner =
                     Scanner::open(&files.folder, Name::Journal(*id), Access::Buffered, bytes.end)?;
-                let has = |position| scanner.file.as_ref().is_some_and(|it| it.is_cached(position));
+                let has = |position| {
+                    scanner.file.as_ref().is_some_and(|it| it.is_cached(position) == Some(true))
+                };
                 // What a file lacks between those ends is the large runs that were released.
                 *is_cached = bytes.start == 0 && has(0) && has(*end - 1);
                 if *is_cached || has(bytes.end - 1) {
