@@ -41,7 +41,7 @@ use self::torn_elsewhere::TornElsewhere;
 pub use self::written_off::is_given_up;
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
-use crate::prefetch::{prefetch, prefetch_end, prefetch_next};
+use crate::prefetch::{prefetch_end, prefetch_next};
 use crate::producer_state::{Epochs, ProducerState, Rebuild};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
@@ -51,9 +51,6 @@ const BATCH_OVERHEAD_BYTES: u64 = 192;
 
 /// A follower in use keeps room for so many batches, or it would allocate that again for each.
 const USUAL_UNCOMMITTED: usize = 8;
-
-/// A batch's body has its count of records within so many bytes.
-const COUNTED_BYTES: usize = 45;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -209,15 +206,6 @@ impl Log {
 
     pub(crate) fn prefetch_tail(&self) {
         self.tail.prefetch();
-    }
-
-    /// Begins to fetch the first bytes of the newest batches, which say whether they have any record.
-    pub fn prefetch_newest_records(&self) {
-        self.tail
-            .newest_first()
-            .take(2)
-            .flat_map(|it| it.body.get(..COUNTED_BYTES))
-            .for_each(prefetch);
     }
 
     fn refold_uncommitted(&mut self) {

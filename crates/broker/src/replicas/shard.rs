@@ -155,8 +155,7 @@ pub fn prefetch_all<'a>(replicas: impl Iterator<Item = &'a Hosted>, access: Acce
     }
     let found = || found.iter().map_while(|it| *it);
     if let Access::Read = access {
-        found().for_each(|it| it.replica.prefetch_for_read());
-        return found().for_each(|it| it.replica.log.prefetch_newest_records());
+        return found().for_each(|it| it.replica.prefetch_for_read());
     }
     for hosted in found() {
         hosted.replica.prefetch();

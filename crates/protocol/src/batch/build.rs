@@ -147,9 +147,12 @@ impl Batch {
         u64::from(self.header.contents.span) >= OffsetSkip::BATCH_OFFSETS && self.is_empty()
     }
 
-    /// Whether it holds no record.
+    /// Whether it holds no record. Its length spares most bodies a look, which is a cache miss.
     pub fn is_empty(&self) -> bool {
-        Fields::split(&self.body).is_ok_and(|(fields, _)| fields.count == 0)
+        /// The fields, and nothing in any codec.
+        const MOST_BYTES: usize = 128;
+        self.body.len() <= MOST_BYTES
+            && Fields::split(&self.body).is_ok_and(|(fields, _)| fields.count == 0)
     }
 
     /// Whether it is as its leader appended it: no record has been compacted away or given up.
