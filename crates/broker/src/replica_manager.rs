@@ -31,7 +31,7 @@ use hawser_mirror::calls::Run;
 use hawser_model::{
     ClusterNow, Compaction, Instant, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
 };
-use hawser_protocol::batch::Submitted;
+use hawser_protocol::batch::{Packer, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{DeletionReason, Place, Request};
@@ -83,6 +83,7 @@ pub struct ReplicaManager {
     start_proposals: StartProposals,
     tier: Tier,
     tails: TailBudget,
+    packer: Packer,
     overload_detector: OverloadDetector,
     agenda: Agenda,
     /// Empty except while the replicas are settled.
@@ -133,7 +134,13 @@ impl ReplicaManager {
     }
 
     /// Appends a batch in memory, and returns its first offset. The replica must be a leader.
-    pub fn append(&mut self, replica_id: ReplicaId, batch: Submitted, now: Timestamp) -> Offset {
+    pub fn append(
+        &mut self,
+        replica_id: ReplicaId,
+        mut batch: Submitted,
+        now: Timestamp,
+    ) -> Offset {
+        self.packer.pack(&mut batch.body);
         let (leader, log) = self.replicas.edit_leader(replica_id).expect("only a leader appends");
         leader.append(log, batch, now)
     }

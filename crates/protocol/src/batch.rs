@@ -20,6 +20,7 @@ mod intake;
 mod invalid;
 mod keyless;
 mod layout;
+mod packer;
 mod record;
 
 pub use ages::{Ages, Dating, SourceSegments};
@@ -33,6 +34,7 @@ pub use fingerprint::{Fingerprint, Fingerprints};
 pub use intake::IntakeCost;
 pub use invalid::Invalid;
 pub use keyless::Keyless;
+pub use packer::Packer;
 pub use record::{Record, RecordHeader, Records};
 
 use bytes::{Buf, BufMut, Bytes};

@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use hawser_broker::Intakes;
 use hawser_broker::admission::{Account, Turns};
-use hawser_protocol::batch::{Allowance, FingerprintKey};
+use hawser_protocol::batch::{Allowance, FingerprintKey, Packer};
 use hawser_protocol::kafka::produce::{self, Checks};
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
 use parking_lot::{Mutex, RwLock};
@@ -224,13 +224,12 @@ fn count_in_round(bytes: usize) {
     }
 }
 
-/// Copies out each batch that would otherwise keep alive a frame much larger than itself.
+/// Copies out each batch that would otherwise keep alive a frame much larger than itself. A small one
+/// is left for the broker to pack, if it is appended.
 fn unshare(mut request: Request, frame_bytes: usize) -> Request {
     if let RequestBody::Produce(produce) = &mut request.body {
         let batches = produce.partitions.iter_mut().flat_map(|partition| &mut partition.batch);
-        for batch in batches.filter(|batch| batch.body.len() * 2 < frame_bytes) {
-            batch.body = Bytes::copy_from_slice(&batch.body);
-        }
+        batches.for_each(|batch| Packer::detach(&mut batch.body, frame_bytes));
     }
     request
 }

@@ -425,7 +425,7 @@ async fn only_costly_decompression_leaves_the_thread_and_order_is_kept() {
 #[tokio::test]
 async fn a_small_batch_does_not_keep_a_large_frame_alive() {
     let mut rig = Rig::new(|_| {}).await;
-    let _client = rig.client_sending(&produce(Compression::None, &[10, 20_000])).await;
+    let _client = rig.client_sending(&produce(Compression::None, &[5000, 20_000])).await;
     let RequestBody::Produce(request) = rig.request().await.1.body else { panic!() };
     assert!(request.partitions[0].batch.as_ref().unwrap().body.is_unique());
 }

@@ -17,6 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::BytesMut;
 use hawser_model::{FeatureLevel, NodeId};
+use hawser_protocol::batch::Packer;
 use hawser_protocol::peer::admin::Request;
 use hawser_protocol::peer::control::FromBroker;
 use hawser_protocol::peer::{BadFrame, Channel, Hello, Message};
@@ -158,6 +159,7 @@ impl Peers {
     }
 
     async fn receive(&self, Link { hello, mut stream, mut unread }: Link) -> Result<Infallible> {
+        let mut packer = Packer::default();
         loop {
             let mut frame = next_frame(&mut stream, &mut unread).await?;
             let memory_bytes = frame.len().max(CHUNK_BYTES);
@@ -171,7 +173,7 @@ impl Peers {
             let mut message = decoded?.expect("the frame is whole");
             self.hasten_for(&message);
             if hello.channel == Channel::Live {
-                message.unshare(memory_bytes);
+                message.unshare(memory_bytes, &mut packer);
             }
             // If the sender is alive, it reconnects and goes through admission again.
             ensure!(self.is_heard(&hello), "its node has moved, or has another process now");

@@ -24,17 +24,13 @@ use hawser_model::{NodeId, Nonce};
 
 use super::pull::{Feed, Step};
 use super::{Channel, Message};
-use crate::batch::Batch;
+use crate::batch::{Batch, Packer};
 
 const MAGIC: [u8; 4] = *b"HWSR";
 const LENGTHS_BYTES: usize = 8;
 const HEADER_BYTES: usize = 12;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
-/// About so many small batches share an allocation of at most this size, since making and freeing one
-/// costs more than copying a kilobyte.
-const PACKED_BATCHES: usize = 16;
-const MOST_PACKED_BYTES: usize = 16 << 10;
 
 /// The feature levels that one end of a connection supports.
 #[derive(Clone, Copy, Debug)]
@@ -173,20 +169,10 @@ impl Message {
 
     /// Copies small batches out of the buffer of this size that they were read into. Replicated batches
     /// stay in memory for very different times, so none may keep alive a buffer much larger than itself.
-    pub fn unshare(&mut self, buffer_bytes: usize) {
-        let is_small = |batch: &Batch| batch.body.len() * 2 < buffer_bytes;
-        let (mut rest_bytes, mut pack) = (0, BytesMut::new());
-        self.for_each_batch(|it| rest_bytes += if is_small(it) { it.body.len() } else { 0 });
+    pub fn unshare(&mut self, buffer_bytes: usize, packer: &mut Packer) {
         self.for_each_batch(|batch| {
-            let bytes = batch.body.len();
-            if !is_small(batch) {
-                return;
-            } else if pack.capacity() < bytes {
-                let room = (PACKED_BATCHES * bytes).min(MOST_PACKED_BYTES).min(rest_bytes);
-                pack = BytesMut::with_capacity(if room < 2 * bytes { bytes } else { room });
-            }
-            pack.extend_from_slice(&batch.body);
-            (batch.body, rest_bytes) = (pack.split().freeze(), rest_bytes - bytes);
+            packer.pack(&mut batch.body);
+            Packer::detach(&mut batch.body, buffer_bytes);
         });
     }
 

@@ -108,7 +108,7 @@ fn small_batches_leave_their_buffer_for_few_allocations_of_a_bounded_size() {
     }));
     let mut message = range_reply(batches.clone());
 
-    message.unshare(BUFFER_BYTES);
+    message.unshare(BUFFER_BYTES, &mut Default::default());
 
     let mut copies = Vec::new();
     message.for_each_batch(|it| copies.push(it.clone()));
