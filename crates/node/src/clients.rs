@@ -49,7 +49,7 @@ use self::unread::Unread;
 use crate::authenticator::Authenticator;
 use crate::config::ClientLimits;
 use crate::eviction_pool::{Eviction, EvictionPool, PoolEntry};
-use crate::io_threads::IoThreads;
+use crate::io_threads::{IoThreads, Served};
 use crate::listener::Listener;
 use crate::log::{AddressThrottle, LogThrottle};
 use crate::mailbox::Mailbox;
@@ -153,7 +153,7 @@ impl Clients {
                 continue;
             };
             self.io_threads.spawn(
-                id.0,
+                Served::Client(id.0),
                 Arc::clone(&self).serve(
                     id,
                     (stream, Arc::clone(&listener)),

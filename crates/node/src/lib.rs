@@ -8,7 +8,7 @@
 //! | main | signals and the control links, which therefore never wait behind data |
 //! | `http` | the HTTP port, so that a flood of requests there holds up nothing else |
 //! | `broker` | the broker's state machine, its clients' connections and the live links |
-//! | `network-N` | those connections and links instead, while the broker's thread is saturated |
+//! | `network-N` | those connections instead, while the broker's thread is saturated, and the links if it still is |
 //! | `shards-N` | help the broker's thread to settle the replicas of a large step |
 //! | `bulk`, or `bulk-haste` during a repair | the backfill links |
 //! | `status`, `log` | status queries between nodes for the console and metrics; the text log |

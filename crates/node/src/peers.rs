@@ -38,7 +38,7 @@ use self::protection::Protection;
 use self::spares::Spares;
 use self::unsent::Broadcasts;
 use crate::config::Config;
-use crate::io_threads::IoThreads;
+use crate::io_threads::{IoThreads, Served};
 use crate::log::LogThrottle;
 use crate::login_throttle::LoginThrottle;
 use crate::mailbox::Mailbox;
@@ -315,7 +315,7 @@ impl Peers {
             Channel::Control => drop(self.threads.control.spawn(link)),
             Channel::Live => {
                 let number = self.live_links_started.fetch_add(1, Ordering::Relaxed);
-                self.threads.live.spawn(number, link);
+                self.threads.live.spawn(Served::Link(number), link);
             }
             Channel::Bulk => drop(self.threads.bulk.spawn(link)),
         }

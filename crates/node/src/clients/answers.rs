@@ -21,7 +21,7 @@ use super::connection::USUAL_ANSWER_BYTES;
 use super::pipeline::Pipeline;
 use super::unread::OverBudget;
 use crate::clock;
-use crate::io_threads::IoThread;
+use crate::io_threads::{IoThread, Served};
 
 /// A probe waits behind earlier responses, which a client might never read.
 const WRITE_AHEAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,7 +43,7 @@ impl Outbox {
     }
 
     pub fn put(&mut self, id: RequestId, response: Response) {
-        match self.clients.io_threads.thread_for(id.connection.0) {
+        match self.clients.io_threads.thread_for(Served::Client(id.connection.0)) {
             IoThread::Home => self.staying.push((id, response)),
             IoThread::Network(index) => {
                 self.crossing.resize_with(self.crossing.len().max(index + 1), Vec::new);

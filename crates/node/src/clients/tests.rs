@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::*;
+use crate::io_threads::Layout;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for something that should not happen to show itself.
@@ -255,7 +256,11 @@ async fn a_connection_loses_nothing_as_it_moves_between_threads() {
     let mut rig = Rig::new(|_| {}).await;
     let mut client = rig.client_sending(&[]).await;
     let mut threads = [1, 0, 2, 0, 0].into_iter().cycle();
-    let mut reshuffle = |rig: &Rig| rig.clients.io_threads.engage(threads.next().unwrap());
+    let mut reshuffle = |rig: &Rig| {
+        rig.clients
+            .io_threads
+            .engage(Layout { network_threads: threads.next().unwrap(), are_links_away: false })
+    };
     for number in 0..50 {
         let ping = frame(&ApiVersionsRequest::default(), 0, number);
         for part in ping.chunks(7) {

@@ -1,12 +1,12 @@
-//! Decides how many network threads the load calls for.
+//! Decides how many network threads the load calls for, and whether they serve the links too.
 //!
 //! It goes by the CPU time that the threads get, not by how much work waits for them. So a machine
 //! with no core to spare never adds threads, which could only slow it further.
 //!
 //! # Invariant
 //!
-//! A steady load settles on one number of threads: a thread is removed only if the remaining ones
-//! would stay well below the load at which one is added.
+//! A steady load settles on one layout: a thread is removed, or the links come home, only if that
+//! leaves each thread well below the load at which it was relieved.
 
 /// A thread is added above this share of a core, at which a thread's queue begins to grow.
 const FULL: f64 = 0.8;
@@ -23,19 +23,56 @@ pub struct Load {
     pub network: f64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub network_threads: usize,
+    /// Whether the network threads serve the links too.
+    pub are_links_away: bool,
+}
+
 pub struct Autoscaler {
     most: usize,
     engaged: usize,
     easy_reviews: u32,
+    /// While the links are away: the home thread's part of the whole load when they left.
+    home_part_with_links: Option<f64>,
+    easy_reviews_for_links: u32,
 }
 
 impl Autoscaler {
     pub fn new(most: usize) -> Self {
-        Self { most, engaged: 0, easy_reviews: 0 }
+        Self {
+            most,
+            engaged: 0,
+            easy_reviews: 0,
+            home_part_with_links: None,
+            easy_reviews_for_links: 0,
+        }
     }
 
-    /// Returns how many network threads should work from now on.
-    pub fn review(&mut self, load: Load) -> usize {
+    pub fn review(&mut self, load: Load) -> Layout {
+        self.review_links(load);
+        self.review_threads(load);
+        self.home_part_with_links.take_if(|_| self.engaged == 0);
+        Layout {
+            network_threads: self.engaged,
+            are_links_away: self.home_part_with_links.is_some(),
+        }
+    }
+
+    fn review_links(&mut self, load: Load) {
+        let whole = load.home + load.network;
+        let would_be_easy = self.home_part_with_links.is_some_and(|part| part * whole < EASY);
+        self.easy_reviews_for_links =
+            if would_be_easy { self.easy_reviews_for_links + 1 } else { 0 };
+        if self.easy_reviews_for_links == EASY_REVIEWS {
+            self.home_part_with_links = None;
+        } else if self.engaged > 0 && load.home > FULL && load.on_each_of(self.most) < EASY {
+            self.home_part_with_links.get_or_insert(load.home / whole);
+        }
+    }
+
+    fn review_threads(&mut self, load: Load) {
         let would_be_easy = self.engaged > 0 && load.on_each_of(self.engaged - 1) < EASY;
         self.easy_reviews = if would_be_easy { self.easy_reviews + 1 } else { 0 };
         if load.on_each_of(self.engaged) > FULL {
@@ -43,7 +80,6 @@ impl Autoscaler {
         } else if self.easy_reviews == EASY_REVIEWS {
             (self.engaged, self.easy_reviews) = (self.engaged - 1, 0);
         }
-        self.engaged
     }
 }
 
@@ -61,36 +97,64 @@ impl Load {
 mod tests {
     use super::*;
 
-    /// The number of network threads after each review, while the state machine and the sockets
-    /// want this many cores.
-    fn offer(autoscaler: &mut Autoscaler, state_machine: f64, sockets: f64) -> Vec<usize> {
+    /// The layout after each review, while these three want so many cores.
+    fn offer(
+        autoscaler: &mut Autoscaler,
+        [state_machine, clients, links]: [f64; 3],
+    ) -> Vec<Layout> {
         let review = |_| {
-            autoscaler.review(match autoscaler.engaged {
-                0 => Load { home: (state_machine + sockets).min(1.0), network: 0.0 },
-                count => Load { home: state_machine, network: sockets.min(count as f64) },
-            })
+            let away = match (autoscaler.engaged, autoscaler.home_part_with_links) {
+                (0, _) => 0.0,
+                (_, None) => clients,
+                (_, Some(_)) => clients + links,
+            };
+            // The fullest thread holds the others back.
+            let home = state_machine + clients + links - away;
+            let slowed = home.max(away / autoscaler.engaged.max(1) as f64).max(1.0);
+            autoscaler.review(Load { home: home / slowed, network: away / slowed })
         };
         (0..100).map(review).collect()
+    }
+
+    fn threads(layouts: Vec<Layout>) -> Vec<usize> {
+        layouts.into_iter().map(|it| it.network_threads).collect()
     }
 
     #[test]
     fn threads_come_quickly_with_a_load_and_leave_slowly_after_it() {
         let mut autoscaler = Autoscaler::new(4);
-        assert_eq!(offer(&mut autoscaler, 0.3, 0.4), [0; 100]);
-        assert_eq!(offer(&mut autoscaler, 0.5, 2.0)[..4], [1, 2, 3, 3]);
+        assert_eq!(threads(offer(&mut autoscaler, [0.3, 0.3, 0.1])), [0; 100]);
+        assert_eq!(threads(offer(&mut autoscaler, [0.5, 2.0, 0.0]))[..4], [1, 2, 3, 3]);
 
-        let afterwards = offer(&mut autoscaler, 0.1, 0.1);
+        let afterwards = threads(offer(&mut autoscaler, [0.1, 0.1, 0.0]));
         assert_eq!((afterwards[5], afterwards[99]), (3, 0));
     }
 
     #[test]
+    fn links_leave_only_a_thread_that_is_full_without_its_clients_and_only_for_one_with_room() {
+        let mut autoscaler = Autoscaler::new(3);
+        let mut last = |load| offer(&mut autoscaler, load)[99];
+        let layout = |network_threads, are_links_away| Layout { network_threads, are_links_away };
+        assert_eq!(last([0.4, 0.6, 0.2]), layout(1, false));
+        assert_eq!(last([0.7, 1.1, 0.3]), layout(2, true));
+        assert_eq!(last([0.3, 0.5, 0.15]), layout(1, false));
+
+        assert_eq!(offer(&mut Autoscaler::new(1), [0.6, 0.9, 0.3])[99], layout(1, false));
+    }
+
+    #[test]
     fn any_steady_load_settles_within_the_limit() {
-        for (start, tenths) in (0..=3).flat_map(|start| (0..50).map(move |it| (start, it))) {
-            let mut autoscaler = Autoscaler { engaged: start, ..Autoscaler::new(3) };
-            let thread_counts = offer(&mut autoscaler, 0.2, f64::from(tenths) / 10.0);
-            assert!(
-                thread_counts[50..].iter().all(|&count| count == thread_counts[50] && count <= 3)
-            );
+        let tenths = |most| (0..most).map(|it| f64::from(it) / 10.0 + 0.013);
+        for (start, clients) in (0..=3).flat_map(|start| tenths(50).map(move |it| (start, it))) {
+            for (state_machine, links) in tenths(12).flat_map(|a| tenths(20).map(move |b| (a, b))) {
+                let mut autoscaler = Autoscaler { engaged: start, ..Autoscaler::new(3) };
+                let load = [state_machine, clients, links];
+                let layouts = offer(&mut autoscaler, load);
+                assert!(
+                    layouts[50..].iter().all(|&it| it == layouts[50] && it.network_threads <= 3),
+                    "{load:?}"
+                );
+            }
         }
     }
 }

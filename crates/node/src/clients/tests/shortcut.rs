@@ -51,7 +51,8 @@ async fn answers_of_any_kind_and_order_leave_in_order_while_the_connection_moves
         }
         ids.shuffle(&mut random);
         for (id, response) in ids {
-            rig.clients.io_threads.engage(random.random_range(0..=2));
+            let network_threads = random.random_range(0..=2);
+            rig.clients.io_threads.engage(Layout { network_threads, are_links_away: false });
             rig.respond(id, response);
         }
         for number in expected {
