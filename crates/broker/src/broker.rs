@@ -30,6 +30,7 @@ use crate::links::{self, Links};
 use crate::lone_writes::LoneWrites;
 use crate::mirrors::Mirrors;
 use crate::operator;
+use crate::record_ages;
 use crate::replica_manager::ReplicaManager;
 use crate::replicas::PREFETCHED;
 use crate::requests::{Context, Requests, written_by};
@@ -213,6 +214,7 @@ impl Broker {
             Event::Probed { id, at } => {
                 env.out.end_probe(id, at.is_some_and(|at| changes::is_fresh(env.view, at)))
             }
+            Event::AskAge { id, place } => record_ages::ask(env, &mut self.replicas, id, place),
             Event::MirrorCall { id, call } => {
                 self.mirrors.serve(env, (&mut self.replicas, &mut self.coordinators), id, call)
             }
@@ -314,6 +316,9 @@ impl Broker {
                 outcome.answer().inspect(|_| self.lone_writes.confirm(before));
             }
             (Waiter::Mirror { id, place }, outcome) => self.mirrors.resume(env, id, place, outcome),
+            (Waiter::Age { id, is_last }, outcome) => {
+                record_ages::answer(env, id, is_last, outcome)
+            }
             (Waiter::Nobody, _) => {}
         }
     }

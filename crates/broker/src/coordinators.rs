@@ -113,6 +113,10 @@ impl Coordinators {
         self.shards.groups.loaded()
     }
 
+    pub fn transactions(&self) -> impl Iterator<Item = &Transactions> {
+        self.shards.transactions.loaded().map(|(_, it)| it)
+    }
+
     pub fn can_issue_producer_id(&self, env: &Env) -> bool {
         env.controller.broker_epoch().is_some() && self.producer_ids.has_ids_left()
     }

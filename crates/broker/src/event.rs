@@ -100,6 +100,11 @@ pub enum Effect {
         id: u64,
         answer: calls::Answer,
     },
+    /// Answers an `Event::AskAge`. `None` if the broker cannot tell.
+    Age {
+        id: u64,
+        age: Option<std::time::Duration>,
+    },
     /// The broker is registered and its disks are attached, or have had time to be. Emitted once.
     Ready,
     /// No controller serves this broker until an operator acts, so the command line must get through.

@@ -4,6 +4,8 @@
 //! A group's coordinator knows its committed offsets, and the partitions' leaders know the high
 //! watermarks. The I/O layer queries the leaders and brings the two together.
 
+mod rows;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_coordinator::Groups;
@@ -36,6 +38,15 @@ struct Reader {
 }
 
 impl Reader {
+    /// Its offsets and its assignment in one topic.
+    fn within(&self, topic: TopicId) -> (&[(PartitionId, i64)], BTreeSet<&PartitionId>) {
+        let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic, index });
+        let all = &self.progress.offsets;
+        let offsets =
+            &all[all.partition_point(|it| it.0 < first)..all.partition_point(|it| it.0 <= last)];
+        (offsets, self.assigned.range(first..=last).collect())
+    }
+
     /// Those in which it has an offset or an assignment. Some may have been deleted.
     fn topics(&self) -> BTreeSet<TopicId> {
         let committed = self.progress.offsets.iter().map(|(id, _)| id);
@@ -51,29 +62,47 @@ struct ReadTopic {
 
 /// What the leaders have said.
 #[derive(Default)]
-struct Ends {
+pub struct Ends {
     extents: Map<PartitionId, Extent>,
     /// How many of each topic's partitions hold no record. There the lag is 0 without a commit, too.
     empty: Map<TopicId, usize>,
+    /// In milliseconds, for some of [`GroupOffsets::places_to_date`].
+    pub ages: Map<(PartitionId, Offset), u64>,
+}
+
+impl FromIterator<Extent> for Ends {
+    fn from_iter<I: IntoIterator<Item = Extent>>(extents: I) -> Self {
+        let mut ends = Self::default();
+        for extent in extents {
+            let is_new = ends.extents.insert(extent.partition, extent).is_none();
+            let empty = ends.empty.entry(extent.partition.topic).or_default();
+            *empty += usize::from(is_new && extent.start == extent.end);
+        }
+        ends
+    }
 }
 
 /// The log start offset and high watermark of a partition, if this broker leads it and knows them.
 pub fn extent(view: &View, replicas: &Replicas, partition: PartitionId) -> Option<Extent> {
     let leading = replicas.leading(view.config.id, view.cluster.partition(partition)?).ok()?;
     let bounds = leading.log.bounds();
-    let extent = Extent { partition, start: bounds.start, end: bounds.high_watermark };
+    let open = (bounds.last_stable < bounds.high_watermark)
+        .then(|| leading.log.producer_state().transactions.open().min_by_key(|(_, first)| *first));
+    let (start, end, open) = (bounds.start, bounds.high_watermark, open.flatten());
+    let extent = Extent { partition, start, end, open };
     leading.leader.knows_high_watermark(leading.log).then_some(extent)
 }
 
 impl GroupSnapshot {
     pub(crate) fn of<'a>(
         shards: impl Iterator<Item = (u32, &'a Groups)>,
+        only: Option<&str>,
         cluster: &Cluster,
     ) -> Self {
         let shards = BTreeMap::from_iter(shards);
         let count = cluster.topic_named(Topic::GROUPS).map_or(0, |it| it.partitions.len() as u32);
         let unloaded = (0..count).filter(|index| !shards.contains_key(index)).collect();
-        let groups = shards.into_values().flat_map(Groups::progress).collect();
+        let groups = shards.into_values().flat_map(|it| it.progress(only)).collect();
         Self { groups, cluster: cluster.clone(), unloaded }
     }
 
@@ -103,21 +132,19 @@ impl GroupOffsets {
         led
     }
 
-    pub fn lags(&self, extents: impl IntoIterator<Item = Extent>) -> Vec<GroupLag> {
-        let mut ends = Ends::default();
-        for extent in extents {
-            let is_new = ends.extents.insert(extent.partition, extent).is_none();
-            let empty = ends.empty.entry(extent.partition.topic).or_default();
-            *empty += usize::from(is_new && extent.start == extent.end);
-        }
+    pub fn lags(&self, ends: &Ends) -> Vec<GroupLag> {
         let lag = |reader @ Reader { progress, .. }: &Reader| GroupLag {
             group: progress.group.to_string(),
+            kind: progress.kind.to_owned(),
             state: progress.state.to_owned(),
             members: progress.members as u32,
+            rebalances: (progress.rebalances.counts.iter().map(|(&why, &n)| (why.to_owned(), n)))
+                .collect(),
+            last_rebalance: progress.rebalances.last.as_deref().cloned(),
             topics: reader
                 .topics()
                 .iter()
-                .filter_map(|&it| self.topic_lag(reader, it, &ends))
+                .filter_map(|&it| self.topic_lag(reader, it, ends))
                 .collect(),
         };
         self.groups.iter().map(lag).collect()
@@ -127,11 +154,7 @@ impl GroupOffsets {
     /// just that, and any other to read all of it.
     fn topic_lag(&self, reader: &Reader, topic: TopicId, ends: &Ends) -> Option<TopicLag> {
         let ReadTopic { name, leaders } = self.topics.get(&topic)?;
-        let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic, index });
-        let all = &reader.progress.offsets;
-        let offsets =
-            &all[all.partition_point(|it| it.0 < first)..all.partition_point(|it| it.0 <= last)];
-        let mut named = BTreeSet::from_iter(reader.assigned.range(first..=last));
+        let (offsets, mut named) = reader.within(topic);
         let (partitions, mut measured) = if named.is_empty() {
             (leaders.len(), ends.empty.get(&topic).copied().unwrap_or(0))
         } else {
@@ -148,6 +171,12 @@ impl GroupOffsets {
             lag.worst_records = lag.worst_records.max(end - committed);
             lag.expired += start - committed.min(start);
         }
+        for row in rows::of(reader, topic, ends) {
+            lag.lag_ms = lag.lag_ms.max(row.lag_ms(ends).filter(|_| row.lag() > Some(0)));
+            let open_ms = row.obstruction(ends).and_then(|it| it.open_ms);
+            lag.open_transaction_ms = lag.open_transaction_ms.max(open_ms);
+        }
+        lag.lag_ms = lag.lag_ms.or((lag.records == 0 && measured > 0).then_some(0));
         lag.partitions = partitions as u32;
         lag.unmeasured = partitions.saturating_sub(measured) as u32;
         Some(lag)
@@ -167,15 +196,17 @@ mod tests {
         let offsets = rows().filter_map(|(id, it)| Some((id, it.0?))).collect();
         let ids = BTreeSet::from_iter(assigned.iter().map(|&index| PartitionId { topic, index }));
         let assigned = Assigned::Partitions(Vec::new());
+        let (group, kind, rebalances) = ("billing".into(), "classic", Default::default());
         let progress =
-            Progress { group: "billing".into(), state: "Stable", members: 1, offsets, assigned };
+            Progress { group, kind, state: "Stable", members: 1, offsets, assigned, rebalances };
         let read = ReadTopic { name: "scans".to_owned(), leaders: vec![None; partitions.len()] };
         let (groups, topics) = (vec![Reader { progress, assigned: ids }], [(topic, read)].into());
         let extents = rows().filter_map(|(partition, it)| {
             let [start, end] = it.1?.map(Offset::new);
-            Some(Extent { partition, start, end })
+            Some(Extent { partition, start, end, open: None })
         });
-        GroupOffsets { groups, topics, unloaded: Vec::new() }.lags(extents)[0].topics[0].clone()
+        GroupOffsets { groups, topics, unloaded: Vec::new() }.lags(&extents.collect())[0].topics[0]
+            .clone()
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use hawser_access::audit::Author;
 use hawser_access::{Rights, User};
 use hawser_mirror::calls;
-use hawser_model::{NodeId, Nonce, Now};
+use hawser_model::{NodeId, Nonce, Now, Offset, PartitionId};
 use hawser_protocol::kafka::Request;
 use hawser_protocol::peer::{Message, admin};
 use hawser_storage::Completion;
@@ -49,6 +49,11 @@ pub enum Event {
         /// `None` if the node asks on its own behalf.
         author: Option<Author>,
         request: admin::Request,
+    },
+    /// How long ago the first record from this offset on was appended, for [`Effect::Age`](crate::Effect::Age).
+    AskAge {
+        id: u64,
+        place: (PartitionId, Offset),
     },
     /// From a mirror's threads, answered by [`Effect::MirrorAnswer`](crate::Effect::MirrorAnswer).
     MirrorCall {

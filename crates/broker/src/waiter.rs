@@ -44,6 +44,11 @@ pub enum Waiter {
         id: u64,
         place: usize,
     },
+    /// A read for [`crate::record_ages`].
+    Age {
+        id: u64,
+        is_last: bool,
+    },
     Replicas(ReplicaTask),
     Coordinators(CoordinatorTask),
     Shares(ShareTask),

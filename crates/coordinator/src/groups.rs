@@ -21,6 +21,7 @@ mod membership;
 mod memory_size;
 mod offsets;
 mod owner;
+mod rebalances;
 mod scope;
 mod share;
 mod share_offsets;
@@ -33,6 +34,7 @@ pub use client::Client;
 pub use commit::Position;
 pub use consumer::Rejection;
 pub use offsets::{Commit, Committed, Committer};
+pub use rebalances::Rebalances;
 pub use share_states::ShareProgress;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -94,15 +96,17 @@ impl Groups {
         self.with_group(context, &request.group_id, |it, scope| it.heartbeat(scope, request))
     }
 
-    /// Removes members, each named by its member id, its instance id, or both.
+    /// Removes members, each named by its member id, its instance id, or both. `remark` is the reason
+    /// that the client gives.
     pub fn leave(
         &mut self,
         context: &mut Context,
         group: &str,
         leavers: &[(&str, Option<&str>)],
+        remark: Option<&str>,
     ) -> Result<Vec<Result<(), ErrorCode>>, ErrorCode> {
         check_group_id(group)?;
-        Ok(self.with_group(context, group, |it, scope| it.leave(scope, leavers)))
+        Ok(self.with_group(context, group, |it, scope| it.leave(scope, leavers, remark)))
     }
 
     /// The member has asked an earlier coordinator to leave. It may have joined again since, so it is removed

@@ -38,6 +38,12 @@ pub fn count(number: impl Display, noun: &str) -> String {
     format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
 }
 
+/// Such as `850ms` or `2h 5m 3s`.
+pub fn milliseconds(count: u64) -> String {
+    let rounded = if count < 1000 { count } else { count - count % 1000 };
+    humantime::format_duration(Duration::from_millis(rounded)).to_string()
+}
+
 pub fn date(time: Timestamp) -> String {
     /// The last that RFC 3339 can write, in the year 9999.
     const LATEST_MS: u64 = 253_402_300_799_999;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use hawser_model::NodeId;
 use hawser_model::Offset;
 use hawser_model::metadata::{Origin, Selection, Source};
-use hawser_protocol::peer::status_query::{Busiest, Usage};
+use hawser_protocol::peer::status_query::{Busiest, UnfinishedTransactions, Usage};
 use hawser_storage::fs::Fault;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,10 @@ pub const RECORD: &str = "/api/record/{broker}/{topic}/{partition}/{offset}";
 /// GET, for the console: a group's members, from its coordinator. Without the prefix, a browser
 /// would take the name `..` for a step up.
 pub const MEMBERS: &str = "/api/members/{broker}/of-{group}";
+/// GET: a group's `GroupDetails`, from its coordinator.
+pub const GROUP_LAG: &str = "/api/group-lag/{broker}/of-{group}";
+/// GET: a [`TransactionsReport`].
+pub const TRANSACTIONS: &str = "/api/transactions";
 /// GET: a [`UsageReport`].
 pub const USAGE: &str = "/api/usage";
 /// GET: a [`UsageReport`] of one topic.
@@ -237,6 +241,15 @@ pub struct UsageReport {
     /// `None` if no controller has answered, or the cluster is still at feature level 5.
     #[serde(default)]
     pub busiest: Option<Busiest>,
+}
+
+/// Of the transactions that the user may describe.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TransactionsReport {
+    #[serde(flatten)]
+    pub unfinished: UnfinishedTransactions,
+    /// Those that these brokers coordinate are missing.
+    pub silent: Vec<NodeId>,
 }
 
 /// A new disk, or the folder of a failed one that has been repaired or replaced.

@@ -10,6 +10,7 @@ mod mirrors;
 mod packed;
 mod topics;
 mod traffic;
+mod transactions;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -48,6 +49,7 @@ pub struct Console {
     cluster: Cache<Packed>,
     groups: Cache<Packed>,
     mirrors: Cache<Packed>,
+    transactions: Cache<api::TransactionsReport>,
     usage: usage::Reports,
 }
 
@@ -107,6 +109,7 @@ impl Console {
             cluster: Cache::new(CLUSTER_FRESHNESS),
             groups: Cache::new(GROUPS_FRESHNESS),
             mirrors: Cache::new(GROUPS_FRESHNESS),
+            transactions: Cache::new(CLUSTER_FRESHNESS),
             usage: usage::Reports::default(),
         })
     }
@@ -119,6 +122,7 @@ impl Console {
             .route(api::GROUPS, get(groups))
             .route(api::MIRROR_LAGS, get(mirror_lags))
             .route(api::PARTITIONS, get(partitions))
+            .route(api::TRANSACTIONS, get(transactions::unfinished))
             .merge(details::routes())
             .merge(topics::routes())
             .with_state(self)

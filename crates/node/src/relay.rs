@@ -1,14 +1,16 @@
 //! Passes the HTTP port's administrative requests to the active controller, by way of the broker.
+//! Also asks the broker for the ages of records.
 
 mod line;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use hawser_access::Rights;
 use hawser_access::audit::{self, Author};
 use hawser_broker::{Event, Proof};
-use hawser_model::Map;
+use hawser_model::{Map, Offset, PartitionId};
 use hawser_protocol::peer::admin;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -22,6 +24,7 @@ pub struct Relay {
     events: Mailbox<Event>,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<admin::Reply>>>,
+    ages: Mutex<Map<u64, oneshot::Sender<Duration>>>,
     /// The connection of each request that a client has made, and the thread that serves it.
     lines: Mutex<Map<u64, (Line, Handle)>>,
 }
@@ -32,6 +35,7 @@ impl Relay {
             events,
             next_id: AtomicU64::new(0),
             waiting: Mutex::default(),
+            ages: Mutex::default(),
             lines: Mutex::default(),
         })
     }
@@ -67,6 +71,25 @@ impl Relay {
         self.lines.lock().extend(line.map(|it| (id, (it, Handle::current()))));
         self.events.send(Event::Ask { id, rights, author, request });
         reply.await.ok()
+    }
+
+    /// See [`Event::AskAge`].
+    pub fn ask_age(&self, place: (PartitionId, Offset)) -> oneshot::Receiver<Duration> {
+        let (id, (sender, age)) =
+            (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        self.ages.lock().insert(id, sender);
+        self.events.send(Event::AskAge { id, place });
+        age
+    }
+
+    /// How many ages the broker has yet to tell.
+    pub fn ages_owed(&self) -> usize {
+        self.ages.lock().len()
+    }
+
+    pub fn tell_age(&self, id: u64, age: Option<Duration>) {
+        // Whoever asked may have gone.
+        let _ = self.ages.lock().remove(&id).zip(age).map(|(sender, age)| sender.send(age));
     }
 
     pub fn probe(&self, id: u64, ask: u64, proof: Proof) {

@@ -8,6 +8,7 @@
 
 mod cache;
 mod details;
+mod lags;
 mod recorder;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,7 @@ use crate::inspector::Inspector;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::relay::Relay;
 
 /// How long an answer is waited for. A broker that is asked about groups asks others in turn.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(800);
@@ -63,6 +65,8 @@ pub struct StatusCollector {
     /// The way to this node's broker, its mirrors, and threads for long work.
     broker: OnceLock<(Arc<Clients>, Arc<dyn MirrorStatus>, Handle)>,
     recorder: Recorder,
+    relay: OnceLock<Arc<Relay>>,
+    dates: Mutex<Arc<lags::Dates>>,
     overview: Cache<Option<Arc<Overview>>>,
     lags: Cache<Option<(Vec<GroupLag>, Vec<u32>)>>,
     is_in_sync: Cache<bool>,
@@ -89,6 +93,8 @@ impl StatusCollector {
             recorder: Recorder::start(&thread, machines.broker.clone(), Arc::clone(&metrics)),
             metrics,
             broker: OnceLock::new(),
+            relay: OnceLock::new(),
+            dates: Mutex::default(),
             thread,
             peers,
             machines,
@@ -110,7 +116,9 @@ impl StatusCollector {
         clients: Arc<Clients>,
         mirrors: Arc<dyn MirrorStatus>,
         helpers: Handle,
+        relay: Arc<Relay>,
     ) {
+        self.relay.get_or_init(|| relay);
         self.broker.get_or_init(|| (clients, mirrors, helpers));
         self.thread.spawn(Arc::clone(self).end_periods());
     }
@@ -136,9 +144,13 @@ impl StatusCollector {
         Some(Answer::Details(Value::from_iter(shares).to_string()))
     }
 
-    async fn details(&self, subject: Subject) -> Option<Answer> {
+    async fn details(self: &Arc<Self>, subject: Subject) -> Option<Answer> {
         let (broker, _, helpers) = self.broker.get()?;
-        Some(match details::look_up(broker, helpers, subject).await.map(|it| it.to_string()) {
+        let found = match subject {
+            Subject::Lag { group } => self.measure_group(group).await.map(|it| json!(it)),
+            subject => details::look_up(broker, helpers, subject).await,
+        };
+        Some(match found.map(|it| it.to_string()) {
             Ok(json) if json.len() <= MOST_ANSWER_BYTES => Answer::Details(json),
             Ok(_) => Answer::Failed("that is too large to show; use the command line".to_owned()),
             Err(why) => Answer::Failed(format!("{why:#}")),
@@ -210,19 +222,7 @@ impl StatusCollector {
 
     /// That, and the partitions of `__consumer_offsets` that it does not cover.
     async fn own_groups(self: &Arc<Self>) -> Option<(Vec<GroupLag>, Vec<u32>)> {
-        let measure = async {
-            let readers = self.machines.broker.as_ref()?.inspect(Broker::group_offsets).await?;
-            let readers = readers.resolve();
-            let questions = readers.leaders().into_iter();
-            let questions = questions.map(|(id, led)| (id, Question::Extents(led)));
-            let answers = self.ask(questions).join_all().await.into_iter();
-            let lags = readers.lags(answers.flat_map(|(_, answer)| match answer {
-                Some(Answer::Extents(extents)) => extents,
-                _ => Vec::new(),
-            }));
-            Some((lags, readers.unloaded))
-        };
-        self.lags.get(measure).await
+        self.lags.get(self.measure_groups()).await
     }
 
     async fn listen(self: Arc<Self>, inbox: Mailbox<(NodeId, Message)>) {
@@ -279,6 +279,11 @@ impl StatusCollector {
             Question::Usage { topic } => {
                 Answer::Usage(self.metrics.traffic.accounts.usage(topic.as_deref()))
             }
+            Question::Ages(places) => lags::own_ages(self.relay.get()?, places).await,
+            Question::Transactions => {
+                let found = broker.as_ref()?.inspect(Broker::unfinished_transactions).await?;
+                Answer::Details(json!(found).to_string())
+            }
             Question::Mirrors => self.mirror_lags().await?,
             Question::Details(subject) => self.details(subject).await?,
         })
@@ -287,11 +292,13 @@ impl StatusCollector {
 
 /// The answer shares a link with heartbeats, so it has only as many groups as fit a few megabytes.
 fn within_one_answer((mut groups, unloaded): (Vec<GroupLag>, Vec<u32>)) -> Answer {
-    const ROW_BYTES: usize = 32;
+    const ROW_BYTES: usize = 48;
     let (count, mut bytes) = (groups.len(), 0);
     groups.retain(|group| {
         let topics = group.topics.iter().map(|lag| ROW_BYTES + lag.topic.len());
-        let with_it = bytes + ROW_BYTES + group.group.len() + topics.sum::<usize>();
+        let rebalances = group.last_rebalance.as_ref().map_or(0, |it| it.words.len())
+            + ROW_BYTES * (1 + group.rebalances.len());
+        let with_it = bytes + ROW_BYTES + group.group.len() + rebalances + topics.sum::<usize>();
         (with_it <= MOST_ANSWER_BYTES).then(|| bytes = with_it).is_some()
     });
     Answer::Groups { left_out: count - groups.len(), groups, unloaded }

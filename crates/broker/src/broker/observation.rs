@@ -5,7 +5,7 @@ use crate::group_lag::{self, GroupSnapshot};
 use crate::metrics::BrokerMetrics;
 use hawser_model::metadata::{Cluster, Witness};
 use hawser_model::{LeaderEpoch, Offset, PartitionId};
-use hawser_protocol::peer::status_query::Extent;
+use hawser_protocol::peer::status_query::{Extent, UnfinishedTransactions};
 
 impl Broker {
     /// The metadata, by which the I/O layer authenticates clients.
@@ -56,10 +56,17 @@ impl Broker {
         metrics
     }
 
-    /// Copies the offsets of every group on this broker, so call it only on demand. The rest of the
-    /// work is left to [`GroupSnapshot`], so that it can run on another thread.
-    pub fn group_offsets(&self) -> GroupSnapshot {
-        GroupSnapshot::of(self.coordinators.groups(), &self.shared.view.cluster)
+    /// Copies the offsets of every group on this broker, or `only` of one, so call it only on demand. The
+    /// rest of the work is left to [`GroupSnapshot`], so that it can run on another thread.
+    pub fn group_offsets(&self, only: Option<&str>) -> GroupSnapshot {
+        GroupSnapshot::of(self.coordinators.groups(), only, &self.shared.view.cluster)
+    }
+
+    /// This walks every live transactional id, so call it only on demand.
+    pub fn unfinished_transactions(&self) -> UnfinishedTransactions {
+        let (now, cluster) = (self.shared.view.clock.cluster_now(), self.cluster());
+        let of_shards = self.coordinators.transactions().map(|it| it.unfinished(now, cluster));
+        of_shards.fold(Default::default(), UnfinishedTransactions::merge)
     }
 
     /// The leader epoch and log end offset of each partition that this broker leads. This walks every replica.

@@ -139,11 +139,12 @@ pub fn leave(
     if version < LEAVE_BATCH_VERSION {
         leavers.push((&request.member_id, None));
     }
+    let remark = request.members.first().and_then(|it| it.reason.as_deref());
     let group = &request.group_id;
     let results = rights.check(Read, Resource::Group(group)).and_then(|()| {
         let results =
             cx.call_coordinator(0, group, Intent::Write, |groups: &mut Groups, context| {
-                groups.leave(context, group, &leavers)
+                groups.leave(context, group, &leavers, remark)
             });
         if let [(member, None)] = leavers[..] {
             pass_on_leave(cx, group, member, results.is_ok());

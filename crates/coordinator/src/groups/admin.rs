@@ -1,6 +1,7 @@
 //! Listing, describing and deleting groups.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use bytes::Bytes;
 use hawser_model::metadata::Cluster;
@@ -16,6 +17,7 @@ use hawser_protocol::kafka::messages::{
 use super::group::Group;
 use super::membership::Membership;
 use super::offsets::Offsets;
+use super::rebalances::Rebalances;
 use super::share::Share;
 use super::{Groups, check_group_id};
 use crate::wire::text;
@@ -24,10 +26,12 @@ use crate::{Context, Cursor, Name, Workload};
 /// A group's state and committed offsets, from which its lag is computed.
 pub struct Progress {
     pub group: Name,
+    pub kind: &'static str,
     pub state: &'static str,
     pub members: usize,
     pub offsets: Vec<(PartitionId, i64)>,
     pub assigned: Assigned,
+    pub rebalances: Rebalances,
 }
 
 /// What a group's members have been given to read.
@@ -72,18 +76,22 @@ impl Groups {
         )
     }
 
-    /// This visits every committed offset, so call it only on demand.
-    pub fn progress(&self) -> impl Iterator<Item = Progress> {
-        self.groups.iter().filter(|(_, group)| group.exists()).map(|(id, group)| {
-            let (state, members) = (group.membership().state(), group.membership().count());
-            let offsets = group.offsets().map(Offsets::committed).unwrap_or_default();
-            let assigned = match group.membership() {
-                Membership::Classic(it) => Assigned::Encoded(it.assignments()),
-                Membership::Consumer(it) => Assigned::Partitions(it.assigned()),
-                Membership::Share(it) => Assigned::Partitions(it.assigned()),
-            };
-            Progress { group: id.clone(), state, members, offsets, assigned }
-        })
+    /// This visits every committed offset, of all groups or `only` of one, so call it only on demand.
+    pub fn progress(&self, only: Option<&str>) -> impl Iterator<Item = Progress> + use<'_> {
+        let bound = only.map_or(Bound::Unbounded, Bound::Included);
+        self.groups.range::<str, _>((bound, bound)).filter(|(_, group)| group.exists()).map(
+            |(id, group)| {
+                let (state, members) = (group.membership().state(), group.membership().count());
+                let offsets = group.offsets().map(Offsets::committed).unwrap_or_default();
+                let assigned = match group.membership() {
+                    Membership::Classic(it) => Assigned::Encoded(it.assignments()),
+                    Membership::Consumer(it) => Assigned::Partitions(it.assigned()),
+                    Membership::Share(it) => Assigned::Partitions(it.assigned()),
+                };
+                let (kind, rebalances) = (group.membership().kind(), group.rebalances().clone());
+                Progress { group: id.clone(), kind, state, members, offsets, assigned, rebalances }
+            },
+        )
     }
 
     /// Refuses to describe a group if the workload does not admit that now. Clients ask again.

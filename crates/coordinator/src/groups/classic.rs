@@ -32,6 +32,7 @@ use hawser_protocol::kafka::{ErrorCode, consumer};
 use self::member::Member;
 use super::key::Item;
 use super::offsets::Commit;
+use super::rebalances::{Cause, Reason};
 use super::scope::Scope;
 use crate::wire::text;
 use crate::{Name, Record};
@@ -161,9 +162,11 @@ impl Classic {
         &mut self,
         scope: &mut Scope,
         leavers: &[(&str, Option<&str>)],
+        remark: Option<&str>,
     ) -> Vec<Result<(), ErrorCode>> {
         let before = self.members.len();
-        let results = leavers.iter().map(|(id, instance)| self.dismiss(scope, id, *instance));
+        let results =
+            leavers.iter().map(|(id, instance)| self.dismiss(scope, id, *instance, remark));
         let results = results.collect();
         if self.members.len() < before {
             self.rebalance(scope);
@@ -176,6 +179,7 @@ impl Classic {
         scope: &mut Scope,
         id: &str,
         instance: Option<&str>,
+        remark: Option<&str>,
     ) -> Result<(), ErrorCode> {
         if self.pending_members.remove(id).is_some() {
             return Ok(());
@@ -184,6 +188,7 @@ impl Classic {
         let named = instance.and_then(|name| self.instances.get(name)).filter(|_| id.is_empty());
         let id = named.cloned().unwrap_or_else(|| id.into());
         self.identify(&id, instance)?;
+        self.blame(scope, Reason::Left, &id, remark);
         self.remove(scope, &id, ErrorCode::UnknownMemberId);
         Ok(())
     }
@@ -212,6 +217,15 @@ impl Classic {
         }
         member.renew(scope.now.instant);
         Ok(())
+    }
+
+    /// Says that this member sets a rebalance off, unless one is under way.
+    fn blame(&self, scope: &mut Scope, reason: Reason, id: &str, remark: Option<&str>) {
+        // A member that has held up a rebalance to its end is the news, although none begins.
+        if !self.is_joining() || reason == Reason::TooSlow {
+            let client = &self.members[id].profile.client;
+            scope.blame(|| Cause::of_member(reason, id, client).saying(remark));
+        }
     }
 
     fn all_support(&self, protocol: &str) -> bool {

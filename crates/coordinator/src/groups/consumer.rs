@@ -33,6 +33,7 @@ use self::subscription::Resolver;
 use super::generation::next_generation;
 use super::memory_size::RECORDS_PER_MEMBER;
 use super::offsets::Commit;
+use super::rebalances::{Cause, Reason};
 use super::scope::Scope;
 use crate::Name;
 use crate::memory_budget::ASSIGNED_PARTITION_BYTES;
@@ -123,7 +124,12 @@ impl Consumer {
     pub fn wake(&mut self, scope: &mut Scope) {
         let lost = self.members.iter().filter(|(_, member)| member.due_at() <= scope.now.instant);
         let lost: Vec<_> = lost.map(|(id, _)| id.clone()).collect();
-        lost.iter().for_each(|id| self.remove(scope, id));
+        for id in &lost {
+            let is_silent = self.members[id].expires_at() <= scope.now.instant;
+            let reason = if is_silent { Reason::SessionExpired } else { Reason::TooSlow };
+            self.blame(scope, reason, id, None);
+            self.remove(scope, id);
+        }
         if !lost.is_empty() {
             self.advance(scope);
         } else if self.is_assigning() {
@@ -141,6 +147,7 @@ impl Consumer {
         &mut self,
         scope: &mut Scope,
         leavers: &[(&str, Option<&str>)],
+        remark: Option<&str>,
     ) -> Vec<Result<(), ErrorCode>> {
         let instances = self.members.iter();
         let instances: BTreeMap<Name, Name> = instances
@@ -153,6 +160,7 @@ impl Consumer {
             if !id.is_empty() && id != named {
                 return Err(ErrorCode::FencedInstanceId);
             }
+            self.blame(scope, Reason::Left, named, remark);
             self.remove(scope, &named.into());
             Ok(())
         };
@@ -161,6 +169,14 @@ impl Consumer {
             self.advance(scope);
         }
         results
+    }
+
+    /// Says that this member sets a rebalance off, unless one is due already.
+    fn blame(&self, scope: &mut Scope, reason: Reason, id: &str, remark: Option<&str>) {
+        if !self.is_assigning() {
+            let client = &self.members[id].profile.client;
+            scope.blame(|| Cause::of_member(reason, id, client).saying(remark));
+        }
     }
 
     fn member_with_instance(&self, instance: &str) -> Option<Name> {
@@ -231,7 +247,10 @@ impl Consumer {
     fn follow_topics(&mut self, scope: &mut Scope) {
         if self.is_postponed || !self.resolver.is_current(scope.cluster) {
             match self.retarget(scope) {
-                Some(true) => self.begin_epoch(scope),
+                Some(true) => {
+                    scope.blame(|| Cause::of_group(Reason::Topics));
+                    self.begin_epoch(scope);
+                }
                 Some(false) => {}
                 None => _ = scope.postpone(),
             }

@@ -21,6 +21,7 @@ use super::membership::Membership;
 use super::memory_size::{MemberBytes, empty_group_bytes, listed_group_bytes};
 use super::offsets::{Commit, Offsets, Stored};
 use super::owner::Owner;
+use super::rebalances::Rebalances;
 use super::scope::Scope;
 use super::share_states::ShareStates;
 use super::silence::Silence;
@@ -47,6 +48,7 @@ pub struct Group {
     share_states: ShareStates,
     unsubscribed: Unsubscribed,
     silence: Silence,
+    rebalances: Rebalances,
     member_bytes: MemberBytes,
     /// The JoinGroups that the workload has not admitted yet, and their size in bytes.
     queued_joins: (VecDeque<Join>, usize),
@@ -61,6 +63,10 @@ pub struct Group {
 impl Group {
     pub fn membership(&self) -> &Membership {
         &self.membership
+    }
+
+    pub fn rebalances(&self) -> &Rebalances {
+        &self.rebalances
     }
 
     /// `None` from the moment that the group's deletion has begun.
@@ -267,6 +273,7 @@ impl Group {
     pub fn settle(&mut self, scope: &mut Scope) {
         self.membership.settle(scope);
         self.share_states.settle(scope);
+        scope.report_rebalance(&mut self.rebalances);
         // A subscriber may come and go between two sweeps.
         if scope.has_written_group() && !self.unsubscribed.is_empty() {
             match self.membership.topics_read(scope) {

@@ -23,6 +23,7 @@ use super::consumer::{Consumer, Heartbeat, Rejection};
 use super::key::Item;
 use super::memory_size::{empty_group_bytes, empty_member_bytes};
 use super::offsets::Commit;
+use super::rebalances::{Cause, Reason};
 use super::scope::Scope;
 use super::share::Share;
 use crate::pattern::Pattern;
@@ -239,10 +240,11 @@ impl Membership {
         &mut self,
         scope: &mut Scope,
         leavers: &[(&str, Option<&str>)],
+        remark: Option<&str>,
     ) -> Vec<Result<(), ErrorCode>> {
         match self {
-            Self::Classic(group) => group.leave(scope, leavers),
-            Self::Consumer(group) => group.evict(scope, leavers),
+            Self::Classic(group) => group.leave(scope, leavers, remark),
+            Self::Consumer(group) => group.evict(scope, leavers, remark),
             Self::Share(_) => vec![Err(ErrorCode::UnknownMemberId); leavers.len()],
         }
     }
@@ -300,6 +302,7 @@ impl Membership {
             && let Some(roster) = group.classic_roster(scope)
         {
             self.erase(scope);
+            scope.blame(|| Cause::of_group(Reason::Protocol));
             *self = Self::Classic(Classic::from_roster(scope, roster));
         }
         if let Self::Classic(group) = self {

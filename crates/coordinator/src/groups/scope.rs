@@ -12,6 +12,7 @@ use hawser_protocol::peer::share::StateEpoch;
 use uuid::Uuid;
 
 use super::key::Item;
+use super::rebalances::{Cause, RebalanceLog, Rebalances};
 use crate::alarms::Alarms;
 use crate::memory_budget::MemoryBudget;
 use crate::workload::PAUSE;
@@ -25,6 +26,7 @@ pub struct Shared {
     /// Refuses only new names, since an earlier release may have taken more than it has room for.
     listing_budget: MemoryBudget,
     member_ids_issued: u32,
+    rebalance_log: RebalanceLog,
 }
 
 pub struct Scope<'a> {
@@ -45,6 +47,9 @@ pub struct Scope<'a> {
     out: &'a mut Output,
     alarms: &'a mut Alarms,
     member_ids_issued: &'a mut u32,
+    rebalance_log: &'a mut RebalanceLog,
+    /// Why a rebalance begins in this event, if one does.
+    cause: Option<Cause>,
     records: Vec<Record>,
     has_written_group: bool,
     has_written_members: bool,
@@ -57,7 +62,7 @@ impl<'a> Scope<'a> {
     pub fn new(
         context: &'a mut Context,
         group: &'a Name,
-        Shared { alarms, memory_budget, listing_budget, member_ids_issued }: &'a mut Shared,
+        Shared { alarms, memory_budget, listing_budget, member_ids_issued, rebalance_log }: &'a mut Shared,
         group_work: usize,
     ) -> Self {
         Self {
@@ -75,6 +80,8 @@ impl<'a> Scope<'a> {
             out: context.out,
             alarms,
             member_ids_issued,
+            rebalance_log,
+            cause: None,
             records: Vec::new(),
             has_written_group: false,
             has_written_members: false,
@@ -136,6 +143,17 @@ impl<'a> Scope<'a> {
     /// Takes what has been written so far, for an entry of another kind.
     pub fn take_records(&mut self) -> Vec<Record> {
         std::mem::take(&mut self.records)
+    }
+
+    /// Says why a rebalance begins. Of several causes in one event, the first counts.
+    pub fn blame(&mut self, cause: impl FnOnce() -> Cause) {
+        self.cause.get_or_insert_with(cause);
+    }
+
+    pub fn report_rebalance(&mut self, to: &mut Rebalances) {
+        if let Some(cause) = self.cause.take() {
+            to.note(self.rebalance_log, self.now, self.group, cause);
+        }
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply) {

@@ -27,6 +27,7 @@ use super::consumer::assignor::Reader;
 use super::consumer::subscription::{Resolver, Subscription};
 use super::generation::next_generation;
 use super::memory_size::RECORDS_PER_MEMBER;
+use super::rebalances::{Cause, Reason};
 use super::scope::Scope;
 use crate::Name;
 use crate::memory_budget::{ASSIGNED_PARTITION_BYTES, TOPIC_NAME_BYTES, of_item};
@@ -172,6 +173,7 @@ impl Share {
     pub fn wake(&mut self, scope: &mut Scope) {
         let now = scope.now.instant;
         let lost = Vec::from_iter(self.members.extract_if(.., |_, it| it.expires_at <= now));
+        lost.first().inspect(|(id, it)| self.blame(scope, Reason::SessionExpired, id, &it.client));
         lost.iter().for_each(|(id, _)| record::erase_member(scope, id));
         if !lost.is_empty() || self.advance_at.is_some() {
             self.advance(scope);
@@ -183,6 +185,13 @@ impl Share {
         }
         if let Some(next) = self.members.values().map(|member| member.expires_at).min() {
             scope.wake_by(next);
+        }
+    }
+
+    /// Says that this member sets a rebalance off, unless one is due already.
+    fn blame(&self, scope: &mut Scope, reason: Reason, id: &str, client: &Client) {
+        if self.advance_at.is_none() {
+            scope.blame(|| Cause::of_member(reason, id, client));
         }
     }
 
@@ -208,7 +217,10 @@ impl Share {
     fn follow_topics(&mut self, scope: &mut Scope) {
         if self.advance_at.is_none() && !self.resolver.is_current(scope.cluster) {
             match self.reassign(scope) {
-                Some(true) => self.begin_epoch(scope),
+                Some(true) => {
+                    scope.blame(|| Cause::of_group(Reason::Topics));
+                    self.begin_epoch(scope);
+                }
                 Some(false) => {}
                 None => self.advance_at = Some(scope.postpone()),
             }

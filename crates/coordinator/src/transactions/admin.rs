@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{PartitionId, Timestamp};
+use hawser_model::{ClusterNow, PartitionId, Timestamp};
 use hawser_protocol::kafka::messages::describe_transactions_response as described;
 use hawser_protocol::kafka::messages::{
     ListTransactionsRequest, list_transactions_response as listed,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
+use hawser_protocol::peer::status_query::{UnfinishedTransaction, UnfinishedTransactions};
 
 use super::Transactions;
 use super::state::{STATUS_NAMES, State};
@@ -78,6 +79,31 @@ impl Transactions {
                 .with_transaction_state(state_name(state).into())
         });
         listed.collect()
+    }
+
+    /// This visits every live transactional id, so call it only on demand.
+    pub fn unfinished(&self, now: ClusterNow, cluster: &Cluster) -> UnfinishedTransactions {
+        const NAMED_PARTITIONS: usize = 10;
+        let mut all = Vec::from_iter(
+            self.ids.iter().filter_map(|(id, it)| Some((it.state().unfinished()?, id, it.state()))),
+        );
+        all.sort_unstable_by_key(|((since, _), ..)| *since);
+        let oldest = all.iter().take(UnfinishedTransactions::MOST);
+        let oldest = Vec::from_iter(oldest.map(|&((since, partitions), id, state)| {
+            let named = partitions.iter().take(NAMED_PARTITIONS);
+            let named = named
+                .filter_map(|it| Some(format!("{}-{}", cluster.topic(it.topic)?.name, it.index)));
+            UnfinishedTransaction {
+                transactional_id: id.to_string(),
+                producer_id: state.producer.id,
+                state: state_name(state).to_owned(),
+                open_ms: now.age_of(since).as_millis() as u64,
+                timeout_ms: state.timeout.as_millis() as u64,
+                partitions: named.collect(),
+                partition_count: partitions.len(),
+            }
+        }));
+        UnfinishedTransactions { left_out: all.len() - oldest.len(), oldest }
     }
 
     /// Those of live and of dormant ids, in one order.

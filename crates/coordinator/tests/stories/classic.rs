@@ -122,7 +122,8 @@ impl Stage<Groups> {
     }
 
     pub fn leave(&mut self, member: &Member) {
-        let left = self.act(|groups, context| groups.leave(context, GROUP, &[(&member.id, None)]));
+        let left =
+            self.act(|groups, context| groups.leave(context, GROUP, &[(&member.id, None)], None));
         assert_eq!(left, Ok(vec![Ok(())]));
     }
 

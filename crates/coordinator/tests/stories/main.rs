@@ -7,6 +7,7 @@ mod large;
 mod memory_budget;
 mod migration;
 mod offsets;
+mod rebalances;
 mod records;
 mod share;
 mod share_states;

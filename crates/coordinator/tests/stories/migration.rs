@@ -68,10 +68,9 @@ impl Reader {
     fn leave(self, stage: &mut Stage<Groups>) {
         match self {
             Self::Classic { member, .. } => {
-                drop(
-                    stage
-                        .act(|groups, context| groups.leave(context, GROUP, &[(&member.id, None)])),
-                );
+                drop(stage.act(|groups, context| {
+                    groups.leave(context, GROUP, &[(&member.id, None)], None)
+                }));
             }
             Self::Modern(mut member) if member.epoch > 0 => {
                 member.epoch = -1;

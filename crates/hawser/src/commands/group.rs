@@ -1,5 +1,6 @@
 //! `hawser group`: lists, describes, rewinds and deletes consumer groups.
 
+mod causes;
 mod lag;
 
 use std::collections::BTreeSet;
@@ -28,7 +29,8 @@ pub struct Arguments {
 enum Command {
     /// List the groups, each with its state and total lag
     List,
-    /// Show each partition's committed offset, lag and consumer
+    /// Show each partition's committed offset, lag and consumer, the last rebalance, and any open
+    /// transaction that holds readers up
     Describe { group: String },
     /// Reset the committed offsets of a group that has no members
     Reset(Reset),
@@ -94,7 +96,8 @@ pub fn run(Arguments { target, command }: &Arguments) -> Result<()> {
             );
         }
         Command::Describe { group } => {
-            let report = Report::of(brokers, &Group(group))?.with_context(|| unknown(group))?;
+            let mut report = Report::of(brokers, &Group(group))?.with_context(|| unknown(group))?;
+            report.explain(target, brokers);
             target.print(&report, Report::describe);
         }
         Command::Reset(arguments) => {

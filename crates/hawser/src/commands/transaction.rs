@@ -1,4 +1,7 @@
-//! `hawser transaction`: lists the transactions that a loss has left in doubt, and decides them.
+//! `hawser transaction`: lists the open transactions and those that a loss has left in doubt, and decides
+//! the latter.
+
+pub mod open;
 
 use std::time::{Duration, Instant};
 
@@ -26,8 +29,12 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// List the transactions in doubt, with a line for each of their partitions
-    List,
+    /// List the oldest open transactions, and those in doubt with a line for each of their partitions
+    List {
+        /// Only the open ones. Without this, --json has only those in doubt
+        #[arg(long)]
+        open: bool,
+    },
     /// Show what is left of a transaction in doubt to read_committed consumers
     #[command(mut_arg("producer_id", |it| it.required_unless_present("restored")))]
     Commit(Choice),
@@ -61,7 +68,10 @@ struct Choice {
 
 pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
     match command {
-        Command::List => list(&target),
+        Command::List { open: true } => {
+            open::ask(&target).map(|it| target.print(&it, open::describe))
+        }
+        Command::List { open: false } => list(&target),
         Command::Commit(choice) => decide_all(&target, &choice, Outcome::Commit),
         Command::Abort { choice, .. } => decide_all(&target, &choice, Outcome::Abort),
     }
@@ -69,9 +79,23 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
 
 fn list(target: &Target) -> Result<()> {
     let (status, asked_at) = once_reported(target)?;
-    target.print(&status.transactions.listed, |listed| match listed.is_empty() {
-        true => "No transaction is known to be in doubt.".to_owned(),
-        false => table(listed) + &advice(&status),
+    target.print(&status.transactions.listed, |listed| {
+        let in_doubt = match listed.is_empty() {
+            true => "No transaction is known to be in doubt.".to_owned(),
+            false => table(listed) + &advice(&status),
+        };
+        match open::ask(target) {
+            Ok(open) => format!(
+                "{}
+{in_doubt}",
+                open::describe(&open)
+            ),
+            Err(why) => format!(
+                "The open transactions are unknown: {why:#}
+
+{in_doubt}"
+            ),
+        }
     });
     ensure_complete(&status, asked_at)
 }

@@ -1,31 +1,48 @@
 //! What the command line asks of one group's coordinator, whichever broker that is by now.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use hawser_node::api;
 use hawser_node::client::{Membership, group_exists};
 use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use hawser_protocol::kafka::messages::{
-    ConsumerGroupDescribeRequest, DeleteGroupsRequest, DescribeGroupsRequest,
+    ApiVersionsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest, DescribeGroupsRequest,
     FindCoordinatorRequest, GroupId, OffsetCommitRequest, OffsetFetchRequest,
+    ShareGroupDescribeRequest,
 };
+use hawser_protocol::peer::status_query::GroupDetails;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
-use super::{Brokers, Offsets, check};
+use super::{Brokers, Offsets, Target, check};
 
 const FIND_COORDINATOR_VERSION: i16 = 3;
 const OFFSET_FETCH_VERSION: i16 = 7;
 const OFFSET_COMMIT_VERSION: i16 = 10;
 const DELETE_GROUPS_VERSION: i16 = 2;
+const DETAILS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Group<'a>(pub &'a str);
 
 impl Group<'_> {
     /// `None` if there is no such group.
     pub fn membership(&self, brokers: &mut Brokers) -> Result<Option<Membership>> {
-        self.classic(brokers)?.map_or_else(|| self.broker_assigned(brokers), |it| Ok(Some(it)))
+        let kinds = [Self::classic, Self::broker_assigned, Self::share];
+        kinds.into_iter().find_map(|describe| describe(self, brokers).transpose()).transpose()
+    }
+
+    /// What only the coordinator's HTTP interface tells: rebalances, and the lag in time.
+    pub fn details(&self, target: &Target, brokers: &mut Brokers) -> Result<GroupDetails> {
+        let find = FindCoordinatorRequest::default().with_key(self.id().0);
+        let found = brokers.call_any(&find, FIND_COORDINATOR_VERSION)?;
+        check(found.error_code)?;
+        let name = format!("of-{}", utf8_percent_encode(self.0, NON_ALPHANUMERIC));
+        let path = api::filled(api::GROUP_LAG, &[&found.node_id.0, &name]);
+        target.get(&target.any_http_port()?, &path, DETAILS_TIMEOUT)
     }
 
     pub fn ensure_empty(&self, brokers: &mut Brokers) -> Result<()> {
@@ -93,6 +110,16 @@ impl Group<'_> {
             Membership::BROKER_ASSIGNED_VERSION,
             Membership::broker_assigned,
         )
+    }
+
+    fn share(&self, brokers: &mut Brokers) -> Result<Option<Membership>> {
+        if !self.ask(brokers, &ApiVersionsRequest::default(), 0, |it| {
+            Ok(Membership::may_be_share(&it))
+        })? {
+            return Ok(None);
+        }
+        let request = ShareGroupDescribeRequest::default().with_group_ids(vec![self.id()]);
+        self.ask(brokers, &request, Membership::SHARE_VERSION, Membership::share)
     }
 
     fn id(&self) -> GroupId {

@@ -77,7 +77,11 @@ pub fn leader(bootstrap: &str) -> Result<u32> {
 /// Retries until it is acknowledged, so it may be written more than once.
 pub fn write(bootstrap: &str, value: &str) -> Result<()> {
     let now = Timestamp::new(std::time::UNIX_EPOCH.elapsed()?.as_millis().try_into()?);
-    let batch = Builder::new().record(now, None, Some(value.as_bytes())).finish();
+    write_at(bootstrap, value, now)
+}
+
+pub fn write_at(bootstrap: &str, value: &str, time: Timestamp) -> Result<()> {
+    let batch = Builder::new().record(time, None, Some(value.as_bytes())).finish();
     let request = client::produce_request(TOPIC, [(0, &batch)]);
     wait_for("an acknowledgement", PATIENCE, || {
         let response = Connection::to(&try_leader(bootstrap)?.1).ok()?.call(&request, 9).ok()?;

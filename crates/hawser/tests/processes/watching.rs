@@ -1,6 +1,7 @@
 //! What an operator can see: the console in a real browser, metrics, and health.
 
 mod absences;
+mod lags;
 mod verdicts;
 
 use std::collections::BTreeSet;

@@ -1,13 +1,17 @@
-// One consumer group: its lag in each topic, and which member reads what.
+// One consumer group: its lag in each topic and partition, the causes of that, and which member reads what.
 
 import { h } from "../dom.js";
-import { number, sum } from "../format.js";
+import { most, number, sum } from "../format.js";
 import { answered, card, empty, stat, table } from "../parts/common.js";
+import { age, isHeldUp, obstructions, partitionTable, rebalances } from "../parts/lag-causes.js";
 import { groupTable, standing, whatIsMissing } from "./groups.js";
 
 const find = (state, name) => state.answers.groups?.groups.find((it) => it.group === name);
 const membersPath = ({ coordinator, group }) =>
   `members/${coordinator}/of-${encodeURIComponent(group)}`;
+const lagPath = ({ coordinator, group }) =>
+  `group-lag/${coordinator}/of-${encodeURIComponent(group)}`;
+const partitionsOf = (state, group) => state.answers[lagPath(group)]?.partitions ?? [];
 
 /** A name that was typed into the address may have a bare percent sign. */
 export function parse(word) {
@@ -20,7 +24,9 @@ export function parse(word) {
 
 export function needs(state, name) {
   const group = find(state, name);
-  return group ? ["groups", membersPath(group)] : ["groups"];
+  if (!group) return ["groups"];
+  const transactions = partitionsOf(state, group).some(isHeldUp) ? ["transactions"] : [];
+  return ["groups", membersPath(group), lagPath(group), ...transactions];
 }
 
 export function view(state, name) {
@@ -32,15 +38,22 @@ export function view(state, name) {
   const lag = sum(group.topics, (it) => it.records);
   const total = isMeasured || lag > 0 ? [number(lag), !isMeasured && "or more"] : ["unknown"];
   const doubt = !isMeasured && "; some partitions have no committed offset, or no leader";
+  const times = group.topics.map((it) => it.lag_ms).filter((it) => it != null);
+  const held = obstructions(partitionsOf(state, group), state.answers.transactions?.oldest ?? []);
+  const rows = (details) => partitionTable(details, state.answers[membersPath(group)] ?? []);
   return [
     h(
       "section.summary",
       h("div.verdict", { class: doubt ? "warn" : tone }, h("h1", name), h("p", words, doubt)),
       stat("Members", number(group.members)),
       stat("Lag", ...total),
+      stat("Oldest unread", age(times.length > 0 ? most(times, (it) => it) : null)),
       stat("Coordinator", `broker ${group.coordinator}`),
     ),
+    held.length > 0 && card({ title: "Open transactions ahead", name: "transactions" }, held),
     card({ title: "Lag", name: "lag" }, groupTable([group])),
+    card({ title: "Rebalances", name: "rebalances" }, rebalances(group)),
+    card({ title: "Partitions", name: "partitions" }, answered(state, lagPath(group), rows)),
     card({ title: "Members", name: "members" }, answered(state, membersPath(group), memberTable)),
   ];
 }

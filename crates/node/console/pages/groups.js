@@ -3,6 +3,7 @@
 import { h } from "../dom.js";
 import { most, number } from "../format.js";
 import { badge, bar, card, empty, filterBox, matches, table } from "../parts/common.js";
+import { age } from "../parts/lag-causes.js";
 
 const MAX_ROWS = 500;
 
@@ -45,10 +46,11 @@ export function groupTable(groups, brief) {
   ];
   const [before, after] = [
     [
-      ["State", (row) => badge(...standing(row))],
+      ["State", (row) => [badge(...standing(row)), row.kind === "share" && badge("move", "share")]],
       ["Members", figure("members"), "number"],
       ["Partitions", figure("partitions"), "number"],
       ["Max partition lag", figure("worst_records"), "number"],
+      ["Oldest unread", (row) => age(row.lag_ms), "number"],
     ],
     [["", (row) => bar(row.records / top, "move"), "wide"]],
   ].map((columns) => (brief ? [] : columns));

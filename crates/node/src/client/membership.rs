@@ -1,11 +1,12 @@
-//! A group's members, from the description of either group protocol.
+//! A group's members, from the description of any group protocol.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use hawser_protocol::kafka::consumer::{self, Assignment};
 use hawser_protocol::kafka::messages::{
-    ConsumerGroupDescribeResponse, DescribeGroupsResponse, TopicName,
+    ApiKey, ApiVersionsResponse, ConsumerGroupDescribeResponse, DescribeGroupsResponse,
+    ShareGroupDescribeResponse, TopicName,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use serde::Serialize;
@@ -15,6 +16,7 @@ use super::check;
 pub struct Membership {
     pub state: String,
     pub members: Vec<Member>,
+    pub is_share: bool,
 }
 
 #[derive(Serialize)]
@@ -40,6 +42,7 @@ impl Member {
 impl Membership {
     pub const CLASSIC_VERSION: i16 = 6;
     pub const BROKER_ASSIGNED_VERSION: i16 = 1;
+    pub const SHARE_VERSION: i16 = 1;
 
     /// `None` if there is no such group of this protocol.
     pub fn classic(mut answer: DescribeGroupsResponse) -> Result<Option<Self>> {
@@ -52,7 +55,7 @@ impl Membership {
             Member::new([it.member_id, it.client_id, it.client_host], topics)
         });
         let (state, members) = (group.group_state.to_string(), members.collect());
-        Ok(group_exists(group.error_code)?.then_some(Self { state, members }))
+        Ok(group_exists(group.error_code)?.then_some(Self { state, members, is_share: false }))
     }
 
     /// `None` if there is no such group of this protocol.
@@ -64,7 +67,24 @@ impl Membership {
             Member::new([it.member_id, it.client_id, it.client_host], topics)
         });
         let (state, members) = (group.group_state.to_string(), members.collect());
-        Ok(group_exists(group.error_code)?.then_some(Self { state, members }))
+        Ok(group_exists(group.error_code)?.then_some(Self { state, members, is_share: false }))
+    }
+
+    /// A broker that does not serve share groups would close the connection if it were asked.
+    pub fn may_be_share(served: &ApiVersionsResponse) -> bool {
+        served.api_keys.iter().any(|it| it.api_key == ApiKey::ShareGroupDescribe as i16)
+    }
+
+    /// `None` if there is no such share group.
+    pub fn share(mut answer: ShareGroupDescribeResponse) -> Result<Option<Self>> {
+        let group = answer.groups.pop().context("the coordinator named no group")?;
+        let members = group.members.into_iter().map(|it| {
+            let topics = it.assignment.topic_partitions.into_iter();
+            let topics = topics.map(|topic| (topic.topic_name, topic.partitions));
+            Member::new([it.member_id, it.client_id, it.client_host], topics)
+        });
+        let (state, members) = (group.group_state.to_string(), members.collect());
+        Ok(group_exists(group.error_code)?.then_some(Self { state, members, is_share: true }))
     }
 }
 

@@ -35,6 +35,7 @@ const FILES: &[(&str, &str)] = embed![
     "parts/common.js",
     "parts/event-list.js",
     "parts/header.js",
+    "parts/lag-causes.js",
     "parts/map.js",
     "parts/moves.js",
     "parts/routes.js",

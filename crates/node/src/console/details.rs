@@ -1,4 +1,4 @@
-//! The routes for one topic's configs and records, and one group's members.
+//! The routes for one topic's configs and records, and one group's members and lag.
 //!
 //! # Invariant
 //!
@@ -23,6 +23,7 @@ type Asker = (State<Arc<Console>>, Extension<Rights>);
 pub fn routes() -> Router<Arc<Console>> {
     let configs = |asker, Path((broker, topic))| ask(asker, broker, Subject::Configs { topic });
     let members = |asker, Path((broker, group))| ask(asker, broker, Subject::Members { group });
+    let lag = |asker, Path((broker, group))| ask(asker, broker, Subject::Lag { group });
     let records = |asker, uri: Uri, Path((broker, topic, partition, from))| {
         let before = uri.query().and_then(|it| it.strip_prefix("before=")?.parse().ok());
         ask(asker, broker, Subject::Records { topic, partition, from, before })
@@ -33,6 +34,7 @@ pub fn routes() -> Router<Arc<Console>> {
     Router::new()
         .route(api::CONFIGS, get(configs))
         .route(api::MEMBERS, get(members))
+        .route(api::GROUP_LAG, get(lag))
         .route(api::RECORDS, get(records))
         .route(api::RECORD, get(record))
 }
@@ -40,7 +42,9 @@ pub fn routes() -> Router<Arc<Console>> {
 async fn ask((console, rights): Asker, broker: NodeId, subject: Subject) -> Response {
     let (operation, resource) = match &subject {
         Subject::Configs { topic } => (Operation::DescribeConfigs, Resource::Topic(topic)),
-        Subject::Members { group } => (Operation::Describe, Resource::Group(group)),
+        Subject::Members { group } | Subject::Lag { group } => {
+            (Operation::Describe, Resource::Group(group))
+        }
         Subject::Records { topic, .. } | Subject::Record { topic, .. } => {
             (Operation::Read, Resource::Topic(topic))
         }

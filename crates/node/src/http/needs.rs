@@ -55,9 +55,15 @@ fn stated(route: &str) -> Option<Need> {
             Need::OnCluster(Describe)
         }
         // Their handlers also take Kafka's right on each topic or group that they would show.
-        CONFIGS | RECORDS | RECORD | MEMBERS | MIRRORS | MIRROR_SOURCE | MIRROR_SOURCE_IN_FULL => {
-            Need::OnCluster(Describe)
-        }
+        CONFIGS
+        | RECORDS
+        | RECORD
+        | MEMBERS
+        | GROUP_LAG
+        | TRANSACTIONS
+        | MIRRORS
+        | MIRROR_SOURCE
+        | MIRROR_SOURCE_IN_FULL => Need::OnCluster(Describe),
         DISKS | LATER_UPLOADS | MIRROR_COMPARISON | FAULT | POWER_CUT => Need::OnCluster(Alter),
         NEW_MIRROR => Need::SuperUser("only a super user may create a mirror"),
         MIRROR_DIGESTS => {

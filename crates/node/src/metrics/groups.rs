@@ -9,16 +9,16 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use hawser_protocol::peer::status_query::{GroupLag, TopicLag};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 
 use super::escape;
 
 /// About 60,000 groups with two topics each.
-const MOST_TEXT_BYTES: usize = 48 << 20;
+const MOST_TEXT_BYTES: usize = 80 << 20;
 /// The size of a series without its labels' values.
 const SERIES_BYTES: usize = 64;
-const SERIES_PER_TOPIC: usize = 3;
+const SERIES_PER_TOPIC: usize = 5;
 const MOST_ID_BYTES: usize = 255;
 
 #[derive(Debug)]
@@ -50,9 +50,10 @@ fn label(id: &str) -> String {
     format!("{}...{hash:016x}", escape(&id[..id.floor_char_boundary(MOST_ID_BYTES)]))
 }
 
-fn text_bytes(GroupLag { group, topics, .. }: &GroupLag) -> usize {
+fn text_bytes(GroupLag { group, topics, rebalances, .. }: &GroupLag) -> usize {
     let series = SERIES_BYTES + group.len();
-    series + topics.iter().map(|it| SERIES_PER_TOPIC * (series + it.topic.len())).sum::<usize>()
+    series * (1 + rebalances.len())
+        + topics.iter().map(|it| SERIES_PER_TOPIC * (series + it.topic.len())).sum::<usize>()
 }
 
 impl Collector for Reading {
@@ -66,8 +67,19 @@ impl Collector for Reading {
         for GroupLag { group, members, .. } in &self.groups {
             family.encode_family(&[("group", group.as_str())])?.encode_gauge(members)?;
         }
+        let help = "Rebalances of the group since this broker became its coordinator, by what set them \
+                    off. If it keeps rising, consumers spend their time rebalancing, and this broker's \
+                    log names the members.";
+        let mut family =
+            out.encode_descriptor("group_rebalances", help, None, MetricType::Counter)?;
+        for GroupLag { group, rebalances, .. } in &self.groups {
+            for (reason, count) in rebalances {
+                let labels = [("group", group.as_str()), ("reason", reason)];
+                family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+            }
+        }
         type Value = fn(&TopicLag) -> Option<u64>;
-        let gauges: [(_, _, Value); 3] = [
+        let gauges: [(_, _, Value); 5] = [
             (
                 "group_lag_records",
                 "The group's lag in the topic, in offsets: the high watermark minus the committed \
@@ -80,6 +92,18 @@ impl Collector for Reading {
                 "The group's greatest lag in any one partition of the topic, in offsets. If it is \
                  most of the total lag, one consumer is stuck or one partition is hot.",
                 |it| (it.unmeasured < it.partitions).then_some(it.worst_records),
+            ),
+            (
+                "group_lag_seconds",
+                "How long ago the oldest record of the topic that the group has not read was appended. \
+                 If it grows by a second each second, a consumer is stuck.",
+                |it| it.lag_ms.map(|ms| ms / 1000),
+            ),
+            (
+                "group_open_transaction_seconds",
+                "The age of the oldest transaction that is open ahead of the group in the topic. If it \
+                 is near the lag in seconds, read_committed consumers are waiting for that transaction.",
+                |it| it.open_transaction_ms.map(|ms| ms / 1000),
             ),
             (
                 "group_partitions_unmeasured",
@@ -109,20 +133,8 @@ mod tests {
     use super::*;
 
     fn scrape(ids: impl Iterator<Item = String>) -> String {
-        let lag = TopicLag {
-            expired: 0,
-            topic: "scans".into(),
-            partitions: 1,
-            unmeasured: 0,
-            records: 0,
-            worst_records: 0,
-        };
-        let group = |group| GroupLag {
-            group,
-            state: "Empty".into(),
-            members: 0,
-            topics: vec![lag.clone()],
-        };
+        let lag = TopicLag { topic: "scans".into(), partitions: 1, ..TopicLag::default() };
+        let group = |group| GroupLag { group, topics: vec![lag.clone()], ..GroupLag::default() };
         let (mut registry, mut text) = (Registry::default(), String::new());
         registry.register_collector(Box::new(Reading::of(ids.map(group).collect())));
         prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();

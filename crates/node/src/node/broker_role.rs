@@ -86,7 +86,12 @@ impl Node<'_> {
                 self.config.authenticates_clients(),
             ),
         );
-        status.look_up_with(Arc::clone(&clients), mirrors.clone(), self.helpers.clone());
+        status.look_up_with(
+            Arc::clone(&clients),
+            mirrors.clone(),
+            self.helpers.clone(),
+            Arc::clone(&relay),
+        );
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
             relay,

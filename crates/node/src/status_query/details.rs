@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::{
-    ConsumerGroupDescribeRequest, DescribeConfigsRequest, DescribeGroupsRequest, GroupId,
+    ApiVersionsRequest, ConsumerGroupDescribeRequest, DescribeConfigsRequest,
+    DescribeGroupsRequest, GroupId, ShareGroupDescribeRequest,
 };
 use hawser_protocol::peer::status_query::Subject;
 use serde_json::{Value, json};
@@ -30,6 +31,7 @@ pub async fn look_up(broker: &Clients, helpers: &Handle, subject: Subject) -> Re
     match subject {
         Subject::Configs { topic } => configs(broker, topic).await,
         Subject::Members { group } => members(broker, GroupId(group.into())).await,
+        Subject::Lag { .. } => unreachable!("the lag takes more than this broker"),
         Subject::Records { topic, partition, from, before } => {
             let _turn = turn_to_read().await?;
             let pager = Pager::new(broker, helpers, (topic, partition.try_into()?));
@@ -69,9 +71,15 @@ async fn members(broker: &Clients, group: GroupId) -> Result<Value> {
     let request = DescribeGroupsRequest::default().with_groups(vec![group.clone()]);
     let mut found = Membership::classic(broker.call(&request, Membership::CLASSIC_VERSION).await?)?;
     if found.is_none() {
-        let request = ConsumerGroupDescribeRequest::default().with_group_ids(vec![group]);
+        let request = ConsumerGroupDescribeRequest::default().with_group_ids(vec![group.clone()]);
         let answer = broker.call(&request, Membership::BROKER_ASSIGNED_VERSION).await?;
         found = Membership::broker_assigned(answer)?;
+    }
+    if found.is_none()
+        && Membership::may_be_share(&broker.call(&ApiVersionsRequest::default(), 0).await?)
+    {
+        let request = ShareGroupDescribeRequest::default().with_group_ids(vec![group]);
+        found = Membership::share(broker.call(&request, Membership::SHARE_VERSION).await?)?;
     }
     Ok(json!(found.context("there is no such group")?.members))
 }

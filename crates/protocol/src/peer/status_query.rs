@@ -4,6 +4,7 @@
 //! and may go unanswered. The answers are not confirmed with a quorum, so they are for people to
 //! read and never for code to act on.
 
+mod lag;
 mod overview;
 mod stats;
 mod usage;
@@ -11,8 +12,11 @@ mod usage;
 use std::sync::Arc;
 
 use hawser_model::{Offset, PartitionId, TopicId};
-use serde::{Deserialize, Serialize};
 
+pub use lag::{
+    Extent, GroupDetails, GroupLag, Obstruction, PartitionLag, Rebalance, TopicLag,
+    UnfinishedTransaction, UnfinishedTransactions,
+};
 pub use overview::{ClusterEvent, Overview, PartitionView, ReplicaView, Severity, TopicSummary};
 pub use stats::{BrokerStats, DiskStats, SecondStats};
 pub use usage::{Busiest, Load, PartitionLoad, Usage, UsageRow};
@@ -54,6 +58,10 @@ pub enum Question {
     Mirrors,
     /// Like [`Self::Extents`], but only for the copies whose source has answered a fetch within so many milliseconds.
     FetchedExtents { partitions: Vec<PartitionId>, within_ms: u64 },
+    /// For a broker: how long ago the first record from each of these offsets was appended.
+    Ages(Vec<(PartitionId, Offset)>),
+    /// For a broker: the oldest of the unfinished transactions that it coordinates, as JSON.
+    Transactions,
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +77,10 @@ pub enum Subject {
         topic: String,
     },
     Members {
+        group: String,
+    },
+    /// A [`GroupDetails`].
+    Lag {
         group: String,
     },
     /// With `before`, the last records before that offset, and `from` is only a guess at where they begin.
@@ -104,42 +116,13 @@ pub enum Answer {
         unloaded: Vec<u32>,
     },
     Extents(Vec<Extent>),
+    /// In milliseconds, in the order of the question. 0 if no record follows the offset.
+    Ages(Vec<Option<u64>>),
     Usage(Usage),
     Busiest(Busiest),
     /// JSON, for the browser.
     Details(String),
     Failed(String),
-}
-
-/// A partition's log start offset and high watermark.
-#[derive(Clone, Copy, Debug)]
-pub struct Extent {
-    pub partition: PartitionId,
-    pub start: Offset,
-    pub end: Offset,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GroupLag {
-    pub group: String,
-    pub state: String,
-    pub members: u32,
-    pub topics: Vec<TopicLag>,
-}
-
-/// A group's consumer lag, summed over one topic in which it has an offset or an assignment.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TopicLag {
-    pub topic: String,
-    pub partitions: u32,
-    /// How many partitions have records but no committed offset, or a leader that did not report an
-    /// end offset. They add nothing to the lag.
-    pub unmeasured: u32,
-    pub records: u64,
-    /// The lag in records of the partition that is furthest behind.
-    pub worst_records: u64,
-    /// The part of the lag that lies before the log start offsets, and so will never be read.
-    pub expired: u64,
 }
 
 hawser_format::schema! {
@@ -159,6 +142,8 @@ hawser_format::schema! {
         20 FetchedExtents { 0 partitions: Vec<PartitionId>, 1 within_ms: u64 } [since 5],
         21 Topics(search: TopicSearch) [since 6],
         22 Busiest { 0 topic: Option<String> } [since 6],
+        23 Ages(list: Vec<(PartitionId, Offset)>) [since 6],
+        24 Transactions [since 6],
     }
     enum TopicSearch { 0 Id(topic: TopicId), 1 Text(text: String) }
     enum Subject {
@@ -166,6 +151,7 @@ hawser_format::schema! {
         1 Members { 0 group: String },
         2 Records { 0 topic: String, 1 partition: u32, 2 from: u64, 3 before: Option<u64> [since 5, ignorable] },
         3 Record { 0 topic: String, 1 partition: u32, 2 offset: u64 } [since 6],
+        4 Lag { 0 group: String } [since 6],
     }
     enum Answer {
         0 Overview(overview: Arc<Overview>),
@@ -178,11 +164,6 @@ hawser_format::schema! {
         7 Failed(why: String),
         8 Topics { 0 topics: Vec<TopicSummary>, 1 left_out: usize } [since 6],
         9 Busiest(busiest: Busiest) [since 6],
-    }
-    struct Extent { 0 partition: PartitionId, 1 start: Offset, 2 end: Offset }
-    struct GroupLag { 0 group: String, 1 state: String, 2 members: u32, 3 topics: Vec<TopicLag> }
-    struct TopicLag {
-        0 topic: String, 1 partitions: u32, 2 unmeasured: u32, 3 records: u64, 4 worst_records: u64,
-        5 expired: u64 [since 5, ignorable],
+        10 Ages(list: Vec<Option<u64>>) [since 6],
     }
 }

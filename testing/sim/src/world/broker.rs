@@ -75,6 +75,7 @@ impl Sim {
             Effect::Tier { id, command } => self.submit_to_tier(node, id, command),
             Effect::Intakes(topics) => assert!(topics.is_empty(), "no simulated topic has one"),
             Effect::Limit(_) => unreachable!("no simulated client sets a quota"),
+            Effect::Age { .. } => unreachable!("nobody watches the lag"),
             Effect::Mirrors(_) | Effect::MirrorAnswer { .. } => unreachable!("there is no mirror"),
             Effect::AwaitsOperator => {}
             Effect::Ready => {

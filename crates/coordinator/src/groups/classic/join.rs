@@ -12,6 +12,7 @@ use hawser_protocol::kafka::messages::{JoinGroupRequest, JoinGroupResponse};
 use super::member::{Profile, count_topics};
 use super::{Classic, Phase};
 use crate::groups::Client;
+use crate::groups::rebalances::{Reason, cut};
 use crate::groups::scope::Scope;
 use crate::wire::{milliseconds, name, text};
 use crate::{Name, Reply, Settings, Ticket};
@@ -34,6 +35,8 @@ pub struct Join {
     pub id: Name,
     pub protocol_type: Name,
     pub profile: Profile,
+    /// The reason that the client gives.
+    remark: Option<Name>,
 }
 
 impl Join {
@@ -62,7 +65,8 @@ impl Join {
             assignment: Bytes::new(),
         };
         let (id, protocol_type) = (name(&request.member_id), name(&request.protocol_type));
-        Ok(Self { ticket, version, id, protocol_type, profile })
+        let remark = request.reason.as_deref().map(|it| cut(it).into());
+        Ok(Self { ticket, version, id, protocol_type, profile, remark })
     }
 
     pub fn needs_member_id(&self) -> bool {
@@ -122,6 +126,7 @@ impl Classic {
         assert!(instance.is_none_or(|it| !self.instances.contains_key(it)), "instance id in use");
         self.generation.protocol_type = join.protocol_type;
         self.insert(&join.id, join.profile).is_new = true;
+        self.blame(scope, Reason::Joined, &join.id, join.remark.as_deref());
         self.extend_initial_delay(scope);
         self.join_rebalance(scope, &join.id, join.ticket);
     }
@@ -130,7 +135,7 @@ impl Classic {
     /// missed the response, and gets it again. But the leader of a stable group rejoins when it
     /// sees that the topics have changed, so its JoinGroup always starts a rebalance.
     fn rejoin(&mut self, scope: &mut Scope, join: Join) -> Result<(), ErrorCode> {
-        let Join { id, ticket, profile, .. } = join;
+        let Join { id, ticket, profile, remark, .. } = join;
         let (phase, leads) = (self.generation.phase, self.generation.leader == id);
         let member = self.identify(&id, profile.instance.as_deref())?;
         let unchanged = member.profile.protocols == profile.protocols;
@@ -139,7 +144,10 @@ impl Classic {
             scope.reply(ticket, Reply::Joined(self.joined(&id)));
             return Ok(());
         }
+        let same_topics = member.profile.topics() == profile.topics();
         member.profile = Profile { instance: member.profile.instance.take(), ..profile };
+        let reason = if same_topics { Reason::Rejoined } else { Reason::Subscription };
+        self.blame(scope, reason, &id, remark.as_deref());
         self.join_rebalance(scope, &id, ticket);
         Ok(())
     }
@@ -148,7 +156,7 @@ impl Classic {
     /// that member's assignment, without a rebalance if its topics and the group's protocol are
     /// unchanged.
     fn replace(&mut self, scope: &mut Scope, former_id: &Name, join: Join) {
-        let Join { id, ticket, version, profile, .. } = join;
+        let Join { id, ticket, version, profile, remark, .. } = join;
         let former = self.remove(scope, former_id, ErrorCode::FencedInstanceId);
         let same_topics = !self.is_of_consumers() || former.topics() == profile.topics();
         self.insert(&id, Profile { assignment: former.assignment, ..profile });
@@ -159,6 +167,8 @@ impl Classic {
         }
         let same_protocol = self.vote() == self.generation.protocol;
         if !(self.generation.phase == Phase::Stable && same_topics && same_protocol) {
+            let reason = if same_topics { Reason::Rejoined } else { Reason::Subscription };
+            self.blame(scope, reason, &id, remark.as_deref());
             return self.join_rebalance(scope, &id, ticket);
         }
         self.enter(scope, Phase::Stable);

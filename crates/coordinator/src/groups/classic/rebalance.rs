@@ -15,6 +15,7 @@ use hawser_protocol::kafka::messages::join_group_response::JoinGroupResponseMemb
 use super::member::Member;
 use super::{Classic, Phase};
 use crate::groups::generation::next_generation;
+use crate::groups::rebalances::Reason;
 use crate::groups::scope::Scope;
 use crate::wire::text;
 use crate::{Name, Reply, Ticket};
@@ -149,6 +150,9 @@ impl Classic {
         let lost = self.members.iter().filter(|(_, member)| is_lost(member));
         let lost: Vec<_> = lost.map(|(id, _)| id.clone()).collect();
         for id in &lost {
+            let is_silent = self.members[id].expires_at().is_some_and(|at| at <= now);
+            let reason = if is_silent { Reason::SessionExpired } else { Reason::TooSlow };
+            self.blame(scope, reason, id, None);
             self.remove(scope, id, ErrorCode::UnknownMemberId);
         }
         if joining && overdue {

@@ -17,6 +17,7 @@ use hawser_protocol::kafka::{ErrorCode, consumer as wire_format};
 use super::member::{Member, Profile};
 use super::{Consumer, record};
 use crate::groups::classic::Join;
+use crate::groups::rebalances::Reason;
 use crate::groups::scope::Scope;
 use crate::wire::text;
 use crate::{Name, Reply};
@@ -47,6 +48,8 @@ impl Consumer {
         let preferences = (profile.subscription.clone(), profile.assignor);
         profile.update_from_classic(classic_member, &subscription);
         if is_new || preferences != (profile.subscription.clone(), profile.assignor) {
+            let reason = if is_new { Reason::Joined } else { Reason::Subscription };
+            self.blame(scope, reason, &id, None);
             self.advance(scope);
         } else {
             self.follow_topics(scope);

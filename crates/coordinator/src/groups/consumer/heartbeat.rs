@@ -20,6 +20,7 @@ use super::{Consumer, record};
 use crate::Name;
 use crate::groups::Client;
 use crate::groups::memory_size::{RECORDS_PER_MEMBER, empty_member_bytes};
+use crate::groups::rebalances::Reason;
 use crate::groups::scope::Scope;
 use crate::memory_budget::of_item;
 use crate::pattern::BadPattern;
@@ -298,6 +299,7 @@ impl Consumer {
 
     fn leave(&mut self, scope: &mut Scope, id: &Name, how: i32) {
         if how == LEAVE {
+            self.blame(scope, Reason::Left, id, None);
             self.remove(scope, id);
             return self.advance(scope);
         }
@@ -317,6 +319,7 @@ impl Consumer {
         let new_details = beat.update_details(&mut member.profile);
         let new_preferences = beat.update_preferences(&mut member.profile) || is_new;
         if new_preferences {
+            self.blame(scope, if is_new { Reason::Joined } else { Reason::Subscription }, id, None);
             self.advance(scope);
         } else {
             self.follow_topics(scope);

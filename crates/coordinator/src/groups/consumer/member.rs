@@ -80,6 +80,10 @@ impl Member {
         self.revoke_by.map_or(self.expires_at, |time| time.min(self.expires_at))
     }
 
+    pub fn expires_at(&self) -> Instant {
+        self.expires_at
+    }
+
     pub fn session_timeout(&self, scope: &Scope) -> Duration {
         let own = self.profile.classic_member.as_ref().map(|it| it.session_timeout);
         own.unwrap_or(scope.settings.session_timeout(scope.cluster.configs().of(Some(scope.group))))

@@ -100,8 +100,9 @@ impl Group {
         &mut self,
         scope: &mut Scope,
         leavers: &[(&str, Option<&str>)],
+        remark: Option<&str>,
     ) -> Vec<Result<(), ErrorCode>> {
-        self.membership.leave(scope, leavers)
+        self.membership.leave(scope, leavers, remark)
     }
 
     pub fn doubt_member(&mut self, scope: &mut Scope, id: &str) {

@@ -15,6 +15,7 @@ use super::{Member, Share, config, record};
 use crate::Name;
 use crate::groups::consumer::subscription::Topics;
 use crate::groups::memory_size::{RECORDS_PER_MEMBER, empty_member_bytes};
+use crate::groups::rebalances::Reason;
 use crate::groups::scope::Scope;
 use crate::groups::{Client, Rejection};
 use crate::memory_budget::of_item;
@@ -93,12 +94,15 @@ impl Share {
         let response = Response::default().with_member_id(Some(text(&id)));
         let is_new = self.admit(scope, &id, &beat)?;
         if claimed == LEAVE {
+            self.blame(scope, Reason::Left, &id, &beat.client);
             self.members.remove(&id);
             record::erase_member(scope, &id);
             self.advance(scope);
             return Ok(response.with_member_epoch(LEAVE));
         }
         if self.update(scope, &id, &beat) || is_new {
+            let reason = if is_new { Reason::Joined } else { Reason::Subscription };
+            self.blame(scope, reason, &id, &beat.client);
             self.advance(scope);
         } else {
             self.follow_topics(scope);

@@ -6,7 +6,8 @@ use std::fmt;
 use anyhow::Result;
 use serde::Serialize;
 
-use crate::remote::{Brokers, Group, Member, Membership, Offsets, Position};
+use super::causes::Causes;
+use crate::remote::{Brokers, Group, Member, Membership, Offsets, Position, Target};
 use crate::show;
 
 #[derive(Serialize)]
@@ -17,6 +18,8 @@ pub struct Report {
     pub total: Total,
     pub members: Vec<Member>,
     partitions: Vec<Row>,
+    #[serde(flatten)]
+    causes: Causes,
 }
 
 /// The lag over the topics in which the group has an offset or an assignment.
@@ -48,13 +51,15 @@ struct Row {
     end: Option<i64>,
     /// Without a commit it is known only if the partition is empty.
     lag: Option<i64>,
+    /// How long ago the first unread record was appended.
+    lag_ms: Option<u64>,
     member: Option<String>,
 }
 
 impl Report {
     /// `None` if there is no such group.
     pub fn of(brokers: &mut Brokers, group: &Group) -> Result<Option<Self>> {
-        let Some(Membership { state, members }) = group.membership(brokers)? else {
+        let Some(Membership { state, members, .. }) = group.membership(brokers)? else {
             return Ok(None);
         };
         // The committed offsets are read before the end offsets, so that no lag comes out negative.
@@ -69,7 +74,19 @@ impl Report {
         let lag = partitions.iter().map(|row| row.lag).sum::<Option<i64>>();
         let least_lag = lag.is_none().then(|| partitions.iter().filter_map(|row| row.lag).sum());
         let (group, total) = (group.0.to_owned(), Total { lag, least_lag });
-        Ok(Some(Self { group, state, total, members, partitions }))
+        Ok(Some(Self { group, state, total, members, partitions, causes: Causes::default() }))
+    }
+
+    /// Adds what Kafka's protocol does not tell. Without the right to it, the rest still stands.
+    pub fn explain(&mut self, target: &Target, brokers: &mut Brokers) {
+        let details = Group(&self.group).details(target, brokers);
+        let known = details.iter().flat_map(|it| &it.partitions);
+        let known = BTreeMap::from_iter(known.map(|it| ((&it.topic, it.partition as i32), it)));
+        for row in &mut self.partitions {
+            let lag_ms = known.get(&(&row.topic, row.partition)).and_then(|it| it.lag_ms);
+            row.lag_ms = if row.lag == Some(0) { Some(0) } else { lag_ms };
+        }
+        self.causes = Causes::of(target, details);
     }
 
     pub fn describe(&self) -> String {
@@ -79,13 +96,17 @@ impl Report {
         let rows = self.partitions.iter().map(|row| {
             let [committed, end, lag] = [row.committed, row.end, row.lag].map(show::list);
             let reader = show::list(row.member.as_ref().map(|id| &readers[id]));
-            [row.topic.clone(), row.partition.to_string(), committed, end, lag, reader]
+            let time = show::list(row.lag_ms.map(show::milliseconds));
+            [row.topic.clone(), row.partition.to_string(), committed, end, lag, time, reader]
         });
-        let table =
-            show::table(["TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "CONSUMER"], rows);
+        let table = show::table(
+            ["TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "OLDEST UNREAD", "CONSUMER"],
+            rows,
+        );
         format!(
-            "{group}: {state}, {}, total lag {total}\n\n{table}",
-            show::count(members.len(), "member")
+            "{group}: {state}, {}, total lag {total}\n{}\n{table}",
+            show::count(members.len(), "member"),
+            self.causes.describe(),
         )
     }
 }
@@ -109,7 +130,7 @@ fn rows(brokers: &mut Brokers, topic: &str, committed: &Offsets, members: &[Memb
         let next = committed.or(start.filter(|_| start == end));
         let lag = end.zip(next).map(|(end, next)| (end - next).max(0));
         let member = assigned.get(&partition).copied().cloned();
-        Row { topic: topic.to_owned(), partition, committed, end, lag, member }
+        Row { topic: topic.to_owned(), partition, committed, end, lag, lag_ms: None, member }
     });
     rows.collect()
 }
