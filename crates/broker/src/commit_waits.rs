@@ -18,17 +18,21 @@ use std::time::Duration;
 use hawser_model::{Instant, LeaderEpoch, Offset};
 use hawser_replication::{LocalReplica, Log, Role, prefetch};
 
+use crate::metrics::Waited;
 use crate::outbox::Outbox;
 use crate::waiter::{InDoubt, Outcome, Waiter};
 
 /// How long waits continue after their replica has lost its leadership, or become unable to commit.
 const GRACE: Duration = Duration::from_millis(250);
+const NOT_STORED: u32 = u32::MAX;
 
 struct Wait {
     /// An offset of the batch, which commits whole. `epoch` is the leader epoch that the batch was written in.
     last: Offset,
     epoch: Option<LeaderEpoch>,
     since: Instant,
+    /// How many microseconds later this replica's own disk had the batch, or [`NOT_STORED`].
+    stored_after: u32,
     deadline: Instant,
     waiter: Waiter,
 }
@@ -90,7 +94,14 @@ impl CommitWaits {
             "no uncommitted batch has offset {last}"
         );
         let epoch = log.epochs().at(last);
-        let wait = Wait { last, epoch, since: now, deadline: now + timeout, waiter };
+        let wait = Wait {
+            last,
+            epoch,
+            since: now,
+            stored_after: NOT_STORED,
+            deadline: now + timeout,
+            waiter,
+        };
         if self.is_empty() {
             (self.first_deadline, self.cannot_commit_since) = (None, None);
         }
@@ -109,10 +120,19 @@ impl CommitWaits {
         replica: &LocalReplica,
         disk_hangs: bool,
         now: Instant,
-        mut end: impl FnMut(Waiter, Result<(), InDoubt>, Duration),
+        mut end: impl FnMut(Waiter, Result<(), InDoubt>, Waited),
     ) {
         let log = &replica.log;
-        let mut finish = |wait: Wait, result| end(wait.waiter, result, now - wait.since);
+        let age = |wait: &Wait| (now - wait.since).as_micros().min(NOT_STORED.into()) as u32;
+        let stored = self.waits.partition_point(|wait| wait.last < log.on_disk().end);
+        let newest_first = self.waits.range_mut(..stored).rev();
+        for wait in newest_first.take_while(|wait| wait.stored_after == NOT_STORED) {
+            wait.stored_after = age(wait);
+        }
+        let mut finish = |wait: Wait, result| {
+            let in_all = age(&wait);
+            end(wait.waiter, result, Waited { in_all, for_own_disk: wait.stored_after.min(in_all) })
+        };
         while let Some(wait) = self.waits.pop_front_if(|wait| wait.last < log.committed()) {
             let result = if wait.is_in(log) { Ok(()) } else { Err(InDoubt::Unknown) };
             finish(wait, result);

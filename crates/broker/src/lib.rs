@@ -73,7 +73,7 @@ pub use hawser_coordinator::partition_for;
 pub use hawser_replication::prefetch;
 pub use input::{DiskEvent, Event};
 pub use intakes::Intakes;
-pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRequests};
+pub use metrics::{BrokerMetrics, Counters, DiskMetrics, Turn, WaitHistogram, WaitingRequests};
 pub use producer_ids::ProducerIdKey;
 pub use recovered_disk::RecoveredDisk;
 pub use requests::admin::acls::filter::Fields as AclFields;

@@ -1,5 +1,6 @@
 //! The broker's metrics. Nothing here affects the broker's behaviour.
 
+mod commit_times;
 mod wait_histogram;
 
 use std::time::Duration;
@@ -10,14 +11,14 @@ use hawser_protocol::peer::control::DiskReport;
 use hawser_replication::LocalReplica;
 use hawser_storage::ScrubProgress;
 
+pub use self::commit_times::{CommitTimes, Turn, Waited};
 pub use self::wait_histogram::WaitHistogram;
 
 /// A snapshot of the broker's metrics.
 #[derive(Clone, Debug, Default)]
 pub struct BrokerMetrics {
     pub counters: Counters,
-    /// How long each batch waited for its commit, since the broker started.
-    pub commit_waits: WaitHistogram,
+    pub commit_waits: CommitTimes,
     /// The bytes of records sent to consumers in this broker's rack, in another, and in no known one.
     pub served_bytes: [u64; 3],
     pub replicas: u64,

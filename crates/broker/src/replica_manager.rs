@@ -45,7 +45,7 @@ use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::event::ConnectionId;
 use crate::log_start::{StartProposals, proposing_epoch};
-use crate::metrics::WaitHistogram;
+use crate::metrics::CommitTimes;
 use crate::overload_detector::OverloadDetector;
 use crate::replicas::{Hosted, Leading, Replicas, SHARDS};
 use crate::stream::{Feeds, Pulls};
@@ -89,7 +89,7 @@ pub struct ReplicaManager {
     /// Empty except while the replicas are settled.
     settled: [Settled; SHARDS],
     reports: Reports,
-    commit_latency: WaitHistogram,
+    commit_latency: CommitTimes,
     /// The partitions whose bounds or leader have changed, for the fetches that wait on them.
     changed_partitions: Vec<PartitionId>,
     has_assigned_internal_topic: bool,
@@ -253,7 +253,7 @@ impl ReplicaManager {
         std::mem::take(&mut self.has_assigned_internal_topic)
     }
 
-    pub fn commit_latency(&self) -> &WaitHistogram {
+    pub fn commit_latency(&self) -> &CommitTimes {
         &self.commit_latency
     }
 }

@@ -6,6 +6,7 @@ import { digest } from "./cluster.js";
 import { header } from "./parts/header.js";
 import { drawRoutes } from "./parts/routes.js";
 import * as broker from "./pages/broker.js";
+import * as brokers from "./pages/brokers.js";
 import * as clients from "./pages/clients.js";
 import * as group from "./pages/group.js";
 import * as groups from "./pages/groups.js";
@@ -18,7 +19,7 @@ import * as topic from "./pages/topic.js";
 import * as topics from "./pages/topics.js";
 
 const PAGES = {
-  overview, broker, topics, topic, records, record, groups, group, clients, mirrors, events,
+  overview, brokers, broker, topics, topic, records, record, groups, group, clients, mirrors, events,
 };
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 8000;
@@ -31,6 +32,8 @@ const state = {
   cluster: null,
   /** Why the node gave no answer, if it did not. */
   silence: null,
+  /** Nothing is asked meanwhile, since each wrong password counts against this address. */
+  isLoggedOut: false,
   hoveredSecond: null,
   shading: "space",
   filter: "",
@@ -58,7 +61,7 @@ function needed() {
 function draw() {
   const { name, parts } = place();
   const body = state.cluster?.brokers ? PAGES[name].view(state, ...parts) : waiting();
-  const age = state.silence ? "stale" : state.cluster?.stale_since && "half-stale";
+  const age = state.silence || state.isLoggedOut ? "stale" : state.cluster?.stale_since && "half-stale";
   const main = h("main", { class: age }, body);
   render(document.getElementById("app"), header(state, name), main);
   drawRoutes(state.cluster?.moves ?? []);
@@ -71,14 +74,17 @@ function waiting() {
 
 /** Fetches one path of the API, unless an earlier request for it is still pending. */
 async function ask(path) {
-  if (pending.has(path)) return;
+  if (pending.has(path) || state.isLoggedOut) return;
   pending.add(path);
   const failedBefore = [...outdated];
   let response;
   try {
     // Not relative to the page, whose address may hold a password.
     const address = `${location.origin}${location.pathname}api/${path}`;
-    response = await fetch(address, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+    // With this header, a refused login comes back here, and not to a prompt of the browser's.
+    const headers = { "x-requested-with": "console" };
+    response = await fetch(address, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+    if (response.status === 401) state.isLoggedOut = true;
     if (!response.ok) throw new Error(await response.text());
     state.answers[path] = await response.json();
     outdated.delete(path);
@@ -89,7 +95,7 @@ async function ask(path) {
   } catch (error) {
     response?.ok === false ? delete state.answers[path] : outdated.add(path);
     state.refusals[path] = error.message || "no answer";
-    if (path === "cluster") state.silence = state.refusals[path];
+    if (path === "cluster" && !state.isLoggedOut) state.silence = state.refusals[path];
   }
   pending.delete(path);
   // One answer may say what else to ask. Drawing waits a moment for that, so that nothing blinks.

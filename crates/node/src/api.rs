@@ -20,6 +20,10 @@ pub const READY: &str = "/ready";
 pub const IN_SYNC: &str = "in-sync";
 /// GET, for the console: brokers, disks, topics, traffic and the event log.
 pub const CLUSTER: &str = "/api/cluster";
+/// GET, for the console: each broker's writes in the last minute.
+pub const WRITES: &str = "/api/writes";
+/// GET, for the console: one broker's traffic and writes, second by second.
+pub const BROKER_HISTORY: &str = "/api/broker-history/{broker}";
 /// GET, for the console: every group's lag.
 pub const GROUPS: &str = "/api/groups";
 /// GET, for the console: every broker's share of each mirror's lag.

@@ -12,6 +12,7 @@ mod topics;
 mod traffic;
 mod transactions;
 mod usage;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -49,6 +50,7 @@ pub struct Console {
     cluster: Cache<Packed>,
     groups: Cache<Packed>,
     mirrors: Cache<Packed>,
+    writes: Cache<Packed>,
     transactions: Cache<api::TransactionsReport>,
     usage: usage::Reports,
 }
@@ -109,6 +111,7 @@ impl Console {
             cluster: Cache::new(CLUSTER_FRESHNESS),
             groups: Cache::new(GROUPS_FRESHNESS),
             mirrors: Cache::new(GROUPS_FRESHNESS),
+            writes: Cache::new(GROUPS_FRESHNESS),
             transactions: Cache::new(CLUSTER_FRESHNESS),
             usage: usage::Reports::default(),
         })
@@ -122,9 +125,9 @@ impl Console {
             .route(api::GROUPS, get(groups))
             .route(api::MIRROR_LAGS, get(mirror_lags))
             .route(api::PARTITIONS, get(partitions))
-            .route(api::TRANSACTIONS, get(transactions::unfinished))
             .merge(details::routes())
             .merge(topics::routes())
+            .merge(writes::routes())
             .with_state(self)
     }
 

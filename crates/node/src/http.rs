@@ -2,6 +2,7 @@
 
 mod browsers;
 mod guard;
+mod lags;
 mod listener;
 mod login;
 mod mirrors;
@@ -91,6 +92,7 @@ impl Http {
             .route(&api::meant_for(api::DISKS, "{boot}"), post(open_disk))
             .route(api::FAULT, post(inject))
             .route(api::POWER_CUT, post(cut_power))
+            .merge(lags::routes())
             .merge(mirrors::routes())
             .merge(objects::routes())
             .merge(usage::routes())

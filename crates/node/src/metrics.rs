@@ -9,6 +9,7 @@ mod groups;
 mod mirrors;
 pub mod plain;
 mod process;
+pub mod stages;
 mod traffic;
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ macro_rules! metrics {
         pub struct Metrics {
             $($(#[doc = $help])+ pub $name: $kind,)*
             pub traffic: traffic::Traffic,
+            pub stages: stages::Stages,
         }
 
         impl Metrics {
@@ -61,6 +63,9 @@ metrics! {
     /// Microseconds spent in the broker's state machine, which runs on one thread. A rate near
     /// 1,000,000 a second means that the broker is saturated.
     broker_step_microseconds: Counter,
+    /// Microseconds by which the broker's thread has been late, counting delays of over 50 ms. If it
+    /// rises, the process is paused, swapped out or short of CPU, and every write to it waits.
+    broker_stall_microseconds: Counter,
     /// Network threads in use. At 0, which is normal under light load, the state machine's thread
     /// serves the sockets itself. The maximum is process.network_threads.
     network_threads: Gauge,
@@ -165,6 +170,7 @@ impl Metrics {
             registry.register_collector(Box::new(self.traffic.reading(cluster)));
         }
         if let Some(broker_metrics) = broker_metrics {
+            registry.register_collector(Box::new(self.stages.reading(&broker_metrics)));
             registry.register_collector(Box::new(broker::Reading(broker_metrics)));
         }
         if let Some(lags) = lags {

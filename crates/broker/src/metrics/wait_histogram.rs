@@ -15,9 +15,20 @@ impl WaitHistogram {
     ];
 
     pub fn observe(&mut self, wait: Duration) {
+        self.observe_many(wait, 1);
+    }
+
+    /// Lets one sample stand for `count` waits.
+    #[inline]
+    pub fn observe_many(&mut self, wait: Duration, count: u32) {
         let micros = wait.as_micros() as u64;
-        self.counts[Self::BOUNDS_MICROS.partition_point(|bound| *bound < micros)] += 1;
-        self.total += wait;
+        self.counts[Self::BOUNDS_MICROS.partition_point(|bound| *bound < micros)] +=
+            u64::from(count);
+        self.total += wait * count;
+    }
+
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
     }
 
     /// The waits that have been observed since the snapshot `earlier`. A disk that is reopened
@@ -30,7 +41,7 @@ impl WaitHistogram {
     }
 
     pub fn mean(&self) -> Duration {
-        self.total.div_f64(self.counts.iter().sum::<u64>().max(1) as f64)
+        self.total.div_f64(self.count().max(1) as f64)
     }
 
     /// Each bucket's upper bound (`None` for the last), and its count. The counts are not

@@ -13,7 +13,6 @@
 
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
-use std::time::Duration;
 
 use hawser_model::{ClusterNow, Instant, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::control::Proposal;
@@ -26,6 +25,7 @@ use super::chores::has_chores;
 use crate::disks::Staged;
 use crate::env::Env;
 use crate::event::DiskSlot;
+use crate::metrics::Waited;
 use crate::replicas::Hosted;
 use crate::stream::{Fed, Feeds};
 use crate::view::View;
@@ -60,7 +60,7 @@ pub struct Settled {
     proposals: Vec<(ReplicaId, Proposal)>,
     laps: Laps,
     /// With how long each wait took.
-    ended_waits: Vec<(Waiter, Result<(), InDoubt>, Duration)>,
+    ended_waits: Vec<(Waiter, Result<(), InDoubt>, Waited)>,
     changed_partitions: Vec<PartitionId>,
     /// The end and the size of the batches that have been committed, and stay in memory.
     tail_charges: Vec<(ReplicaId, Offset, u64)>,
@@ -114,8 +114,8 @@ impl ReplicaManager {
             }
             let timeout = env.view.config.settings.stall_timeout;
             self.overload_detector.take_laps(&mut settled.laps, timeout, env.view.now());
-            for (waiter, result, waited) in settled.ended_waits.drain(..) {
-                self.commit_latency.observe(waited);
+            self.commit_latency.observe(&settled.ended_waits, |it| it.2);
+            for (waiter, result, _) in settled.ended_waits.drain(..) {
                 env.out.wake(waiter, Outcome::Committed(result));
             }
             for (replica_id, end, bytes) in settled.tail_charges.drain(..) {

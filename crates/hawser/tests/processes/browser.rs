@@ -87,7 +87,18 @@ impl Browser {
         wait_until("a search box", || self.evaluate(&script).is_ok_and(|typed| typed == true))
     }
 
-    fn evaluate(&mut self, expression: &str) -> Result<Value> {
+    pub fn resize(&mut self, width: u32) -> Result<()> {
+        let screen =
+            json!({ "width": width, "height": 800, "deviceScaleFactor": 1, "mobile": false });
+        self.call("Emulation.setDeviceMetricsOverride", screen).map(drop)
+    }
+
+    /// By how many pixels the first element that matches can be scrolled sideways.
+    pub fn overflow(&mut self, selector: &str) -> Result<Value> {
+        self.evaluate(&format!("{}.map((it) => it.scrollWidth - it.clientWidth)[0]", all(selector)))
+    }
+
+    pub fn evaluate(&mut self, expression: &str) -> Result<Value> {
         let mut outcome = self.call("Runtime.evaluate", json!({ "expression": expression }))?;
         Ok(outcome["result"]["value"].take())
     }

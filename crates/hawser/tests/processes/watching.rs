@@ -3,6 +3,7 @@
 mod absences;
 mod lags;
 mod verdicts;
+mod writes;
 
 use std::collections::BTreeSet;
 use std::fs;

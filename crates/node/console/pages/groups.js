@@ -50,9 +50,11 @@ export function groupTable(groups, brief) {
       ["Members", figure("members"), "number"],
       ["Partitions", figure("partitions"), "number"],
       ["Max partition lag", figure("worst_records"), "number"],
-      ["Oldest unread", (row) => age(row.lag_ms), "number"],
     ],
-    [["", (row) => bar(row.records / top, "move"), "wide"]],
+    [
+      ["Oldest unread", (row) => age(row.lag_ms), "number"],
+      ["", (row) => bar(row.records / top, "move"), "wide"],
+    ],
   ].map((columns) => (brief ? [] : columns));
   const names = [
     ["Group", ({ group }) => h("a.name", { href: `#/group/${encodeURIComponent(group)}` }, group)],

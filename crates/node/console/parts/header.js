@@ -4,7 +4,8 @@ import { h } from "../dom.js";
 import { capital, clock } from "../format.js";
 
 const TABS = {
-  overview: ["broker"],
+  overview: [],
+  brokers: ["broker"],
   topics: ["topic", "records"],
   groups: ["group"],
   clients: [],
@@ -12,7 +13,7 @@ const TABS = {
   events: [],
 };
 
-export function header({ cluster, silence }, page) {
+export function header({ cluster, silence, isLoggedOut }, page) {
   const tab = ([name, within]) => {
     const isCurrent = name === page || within.includes(page);
     return h("a", { href: `#/${name}`, "aria-current": isCurrent ? "page" : null }, capital(name));
@@ -27,7 +28,14 @@ export function header({ cluster, silence }, page) {
     nav,
     controllers(cluster),
   );
-  return [top, h("div.alarm", { role: "alert" }, alarm(cluster, silence))];
+  const warning = isLoggedOut ? loginPrompt() : alarm(cluster, silence);
+  return [top, h("div.alarm", { role: "alert" }, warning)];
+}
+
+/** The browser asks for the password by itself, when the page is refused. */
+function loginPrompt() {
+  const onclick = () => location.reload();
+  return ["Your login is no longer accepted. ", h("button", { onclick }, "Log in again")];
 }
 
 function controllers(cluster) {

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hawser_broker::admission::Account;
-use hawser_broker::{ConnectionId, Event, Proof, RequestId, prefetch};
+use hawser_broker::{ConnectionId, Event, Proof, RequestId, Turn, prefetch};
 use hawser_model::Instant;
 use hawser_model::dynamic::{Dynamic, Values};
 use hawser_model::metadata::{Cluster, Quotas};
 use hawser_protocol::batch::FingerprintKey;
 use hawser_protocol::kafka::Response;
+use hawser_protocol::kafka::messages::ApiKey;
 use tokio::time::timeout;
 
 use super::Clients;
@@ -35,11 +36,30 @@ pub struct Outbox {
     crossing: Vec<Answers>,
     /// The responses for the connections of the broker's own thread.
     staying: Answers,
+    step_began: Instant,
+    turn: Turn,
 }
 
 impl Outbox {
     pub fn new(clients: Arc<Clients>) -> Self {
-        Self { clients, crossing: Vec::new(), staying: Vec::new() }
+        Self {
+            clients,
+            crossing: Vec::new(),
+            staying: Vec::new(),
+            step_began: clock::instant(),
+            turn: Turn::default(),
+        }
+    }
+
+    /// Times one of the step's events, if it is a write.
+    pub fn begin_step(&mut self, events: &[Event], now: Instant) {
+        self.step_began = now;
+        if let Some(Event::Request { id, request }) = self.turn.pick(events)
+            && request.header.key == ApiKey::Produce
+        {
+            let waits = self.clients.pipelines.read()[&id.connection].waits_of(id.serial);
+            self.clients.metrics.stages.note_taken(waits, events.len() as u32);
+        }
     }
 
     pub fn put(&mut self, id: RequestId, response: Response) {
@@ -138,27 +158,28 @@ impl Outbox {
 
     /// Returns the time by which the admission queue needs another step, if it does.
     pub fn end_step(&mut self, took: Duration) -> Option<Instant> {
-        let due = self.clients.gate.end_step(took);
+        let (due, began) = (self.clients.gate.end_step(took), self.step_began);
         for (index, answers) in self.crossing.iter_mut().enumerate() {
             if !answers.is_empty() {
                 let (clients, answers) = (Arc::clone(&self.clients), std::mem::take(answers));
                 let thread = self.clients.io_threads.thread(IoThread::Network(index));
-                thread.spawn(async move { clients.deliver(clients.hand_out(answers)) });
+                thread.spawn(async move { clients.deliver(clients.hand_out(answers), began) });
             }
         }
         if !self.staying.is_empty() {
             let answered = self.clients.hand_out(std::mem::take(&mut self.staying));
             // In a task, so that the step's messages to other brokers are written first.
             let clients = Arc::clone(&self.clients);
-            self.clients.io_threads.home().spawn(async move { clients.deliver(answered) });
+            self.clients.io_threads.home().spawn(async move { clients.deliver(answered, began) });
         }
         due
     }
 }
 
 impl Clients {
-    /// Returns the pipelines that have been given an answer, for [`Self::deliver`].
-    fn hand_out(&self, answers: Answers) -> Vec<Arc<Pipeline>> {
+    /// Returns the pipelines that have been given an answer, and how many answers are to writes, for
+    /// [`Self::deliver`].
+    fn hand_out(&self, answers: Answers) -> (Vec<Arc<Pipeline>>, usize) {
         // Each pass asks for the memory that the next one needs.
         let all = self.pipelines.read();
         answers.iter().for_each(|(id, _)| prefetch(&*all[&id.connection]));
@@ -184,18 +205,25 @@ impl Clients {
             let (key, asked_at) = pipeline.answer(id.serial, response, bytes, held);
             times.push((key, now - asked_at));
         }
+        let writes = times.iter().filter(|it| it.0 == ApiKey::Produce).count();
         self.metrics.traffic.note_answers(times);
-        pipelines
+        (pipelines, writes)
     }
 
     /// Only a connection's own writer knows its quotas.
-    fn deliver(&self, pipelines: Vec<Arc<Pipeline>>) {
+    fn deliver(&self, (pipelines, writes): (Vec<Arc<Pipeline>>, usize), step_began: Instant) {
+        let first_at = clock::instant();
         if self.limiter.is_on() {
-            return pipelines.iter().for_each(|it| it.wake_writer());
+            pipelines.iter().for_each(|it| it.wake_writer());
+        } else {
+            let mut scratch = BytesMut::with_capacity(USUAL_ANSWER_BYTES);
+            let bytes: usize = pipelines.into_iter().map(|it| it.deliver(&mut scratch)).sum();
+            self.metrics.client_sent_bytes.inc_by(bytes as u64);
         }
-        let mut scratch = BytesMut::with_capacity(USUAL_ANSWER_BYTES);
-        let bytes: usize = pipelines.into_iter().map(|it| it.deliver(&mut scratch)).sum();
-        self.metrics.client_sent_bytes.inc_by(bytes as u64);
+        if writes > 0 {
+            let halfway = first_at + (clock::instant() - first_at) / 2;
+            self.metrics.stages.note_answered(halfway - step_began, writes as u32);
+        }
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Seat(Arc<(Arc<Gate>, Mutex<Account>)>);
 pub struct Pass {
     seat: Seat,
     ticket: Option<Ticket>,
+    /// For how long it was waited for, in microseconds.
+    waited: u32,
 }
 
 struct Waiting<'a>(&'a Gate, Place);
@@ -86,7 +88,7 @@ impl Gate {
         // below, and dropping a pass takes the lock.
         drop(queue);
         for ((seat, sender), ticket) in admitted {
-            drop(sender.send(Pass { seat, ticket: Some(ticket) }));
+            drop(sender.send(Pass { seat, ticket: Some(ticket), waited: 0 }));
         }
         outcome
     }
@@ -98,7 +100,7 @@ impl Seat {
         let passed = gate.bypass.try_admit(demand, &mut account.lock(), now);
         let ticket =
             passed.or_else(|| gate.queue.lock().try_admit(demand, &mut account.lock(), now))?;
-        Some(Pass { seat: self.clone(), ticket: Some(ticket) })
+        Some(Pass { seat: self.clone(), ticket: Some(ticket), waited: 0 })
     }
 
     /// Whether other writes are held back, and this connection's next would pass them.
@@ -120,7 +122,10 @@ impl Seat {
             gate.change(|queue, now| join(queue, &mut account.lock(), (self.clone(), sender), now));
         let _waiting = Waiting(gate, place);
         gate.metrics.client_requests_delayed.inc_by(pass.is_empty().into());
-        pass.await.expect("every request gets its turn")
+        let began = pass.is_empty().then(clock::instant);
+        let mut pass = pass.await.expect("every request gets its turn");
+        pass.waited = began.map_or(0, |at| (clock::instant() - at).as_micros() as u32);
+        pass
     }
 
     fn gate(&self) -> &Gate {
@@ -133,9 +138,16 @@ impl Pass {
     pub async fn arrived(mut self, batches: usize) -> Self {
         let mut claim = self.ticket.take().expect("a pass has a ticket");
         claim.count_batches(batches);
-        self.seat
-            .wait(|queue, account, waiter, now| queue.arrived(claim, account, waiter, now))
-            .await
+        let join = |queue: &mut Queue, account: &mut Account, waiter, now| {
+            queue.arrived(claim, account, waiter, now)
+        };
+        let mut pass = self.seat.wait(join).await;
+        pass.waited = pass.waited.saturating_add(self.waited);
+        pass
+    }
+
+    pub fn waited(&self) -> Duration {
+        Duration::from_micros(self.waited.into())
     }
 
     /// See [`Admission::found_idle`].

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_broker::prefetch;
@@ -77,7 +77,7 @@ struct Slot {
 }
 
 enum Stage {
-    Asked { _pass: Option<Pass> },
+    Asked { pass: Option<Pass> },
     Answered(Response),
 }
 
@@ -152,7 +152,7 @@ impl Pipeline {
             header,
             asked_at: Instant::now(),
             answer_bytes: 0,
-            stage: Stage::Asked { _pass: pass },
+            stage: Stage::Asked { pass },
         });
         state.first + state.slots.len() as u64 - 1
     }
@@ -161,6 +161,14 @@ impl Pipeline {
     pub fn version_of(&self, serial: u64) -> i16 {
         let state = self.state.lock();
         state.slots[(serial - state.first) as usize].header.version
+    }
+
+    /// How long a request that has not been answered waited to be admitted, and how long it has since.
+    pub fn waits_of(&self, serial: u64) -> [Duration; 2] {
+        let state = self.state.lock();
+        let slot = &state.slots[(serial - state.first) as usize];
+        let pass = if let Stage::Asked { pass } = &slot.stage { pass.as_ref() } else { None };
+        [pass.map(Pass::waited).unwrap_or_default(), slot.asked_at.elapsed()]
     }
 
     /// Begins to fetch the memory that an answer will touch. The pipeline itself should be in the cache.

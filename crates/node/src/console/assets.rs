@@ -20,6 +20,7 @@ const FILES: &[(&str, &str)] = embed![
     "index.html",
     "logo.svg",
     "pages/broker.js",
+    "pages/brokers.js",
     "pages/clients.js",
     "pages/events.js",
     "pages/group.js",

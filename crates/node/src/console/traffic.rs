@@ -109,17 +109,22 @@ impl Traffic {
     }
 }
 
-fn add_to(sum: &mut SecondStats, part: &SecondStats) {
+pub fn add_to(sum: &mut SecondStats, part: &SecondStats) {
     sum.records_in += part.records_in;
     sum.bytes_in += part.bytes_in;
     sum.bytes_out += part.bytes_out;
     sum.commit_waits.resize(sum.commit_waits.len().max(part.commit_waits.len()), 0);
     sum.commit_waits.iter_mut().zip(&part.commit_waits).for_each(|(sum, part)| *sum += part);
+    sum.stages.resize(sum.stages.len().max(part.stages.len()), (0, 0));
+    for (sum, part) in sum.stages.iter_mut().zip(&part.stages) {
+        *sum = (sum.0 + part.0, sum.1 + part.1);
+    }
+    sum.stall_micros += part.stall_micros;
 }
 
 impl Point {
-    fn of(second: &SecondStats) -> Self {
-        let &SecondStats { end, records_in, bytes_in, bytes_out, ref commit_waits } = second;
+    pub fn of(second: &SecondStats) -> Self {
+        let &SecondStats { end, records_in, bytes_in, bytes_out, ref commit_waits, .. } = second;
         let [p50_micros, p99_micros] = [0.5, 0.99].map(|share| quantile(commit_waits, share));
         Self {
             second: end,

@@ -33,9 +33,18 @@ pub struct Login<'a> {
 
 impl<'a> Login<'a> {
     pub async fn identify(mut self, request: &Parts) -> Result<User, Refusal> {
+        let outcome = self.try_to_identify(request).await;
+        // A browser would hold the console's poll for a prompt, which goes when the poll times out.
+        if request.headers.contains_key("x-requested-with") {
+            self.reply.remove(header::WWW_AUTHENTICATE);
+        }
+        outcome
+    }
+
+    async fn try_to_identify(&mut self, request: &Parts) -> Result<User, Refusal> {
         if let Some(certificate) = &self.visitor.certificate {
             let user = self.authenticator.certified(certificate);
-            return user.ok_or(forbid("that certificate has no subject"));
+            return user.ok_or(forbid("that certificate's subject names no user"));
         }
         if self.offer.mechanisms().is_empty() {
             return Err(forbid("use https://, with a client certificate"));

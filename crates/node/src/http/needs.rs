@@ -51,9 +51,8 @@ fn stated(route: &str) -> Option<Need> {
         HEALTH | READY => Need::Nothing,
         ADMIN => Need::AsInKafka,
         "/" | "/console/{*file}" | METRICS | CLUSTER | GROUPS | TOPIC | TOPIC_SEARCH
-        | PARTITIONS | USAGE | TOPIC_USAGE | MIRROR_LAGS | CHECKED_OBJECTS => {
-            Need::OnCluster(Describe)
-        }
+        | PARTITIONS | USAGE | TOPIC_USAGE | MIRROR_LAGS | WRITES | BROKER_HISTORY
+        | CHECKED_OBJECTS => Need::OnCluster(Describe),
         // Their handlers also take Kafka's right on each topic or group that they would show.
         CONFIGS
         | RECORDS

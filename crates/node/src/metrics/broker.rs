@@ -67,7 +67,7 @@ impl Reading {
                     link between brokers.";
         histogram(
             out.encode_descriptor(name, help, None, MetricType::Histogram)?,
-            &self.0.commit_waits,
+            &self.0.commit_waits.whole,
         )
     }
 

@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 
 use crate::clock;
 use crate::inspector::Inspector;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, stages};
 
 pub const RECORDED_SECONDS: u32 = 300;
 
@@ -34,6 +34,8 @@ struct Reading {
     at: Now,
     broker_metrics: BrokerMetrics,
     bytes_out: u64,
+    stages: stages::Reading,
+    stall_micros: u64,
 }
 
 impl Recorder {
@@ -70,8 +72,13 @@ impl Recorder {
             else {
                 continue;
             };
-            let reading =
-                Reading { at, broker_metrics, bytes_out: self.metrics.client_sent_bytes.get() };
+            let reading = Reading {
+                at,
+                stages: self.metrics.stages.reading(&broker_metrics),
+                broker_metrics,
+                bytes_out: self.metrics.client_sent_bytes.get(),
+                stall_micros: self.metrics.broker_stall_microseconds.get(),
+            };
             if let Some(before) = &before {
                 self.record.lock().add(before, &reading);
             }
@@ -85,7 +92,12 @@ impl Record {
         let elapsed = (after.at.instant - before.at.instant).as_secs_f64();
         let rate = |count: u64| (count as f64 / elapsed).round() as u64;
         let (old, new) = (&before.broker_metrics.counters, &after.broker_metrics.counters);
-        let waits = after.broker_metrics.commit_waits.since(&before.broker_metrics.commit_waits);
+        let waits = after
+            .broker_metrics
+            .commit_waits
+            .whole
+            .since(&before.broker_metrics.commit_waits.whole);
+        let stages = after.stages.0.iter().zip(&before.stages.0).map(|(new, old)| new.since(old));
         if self.seconds.len() == RECORDED_SECONDS as usize {
             self.seconds.pop_front();
         }
@@ -95,6 +107,8 @@ impl Record {
             bytes_in: rate(new.bytes_appended - old.bytes_appended),
             bytes_out: rate(after.bytes_out - before.bytes_out),
             commit_waits: waits.buckets().map(|(_, count)| count as u32).collect(),
+            stages: stages.map(|it| (it.count(), it.total.as_micros() as u64)).collect(),
+            stall_micros: after.stall_micros - before.stall_micros,
         });
         let disks = after.broker_metrics.disks.iter();
         self.disks = disks.filter_map(|disk| disk_stats(&before.broker_metrics, disk)).collect();

@@ -27,8 +27,10 @@ pub fn expect_trouble(copy: &Cluster, words: &str) -> Result<()> {
     alerts::check(vec![alerts::case(&[("copy", &series)], &["HawserMirrorInTrouble"])])?;
 
     let mut browser = Browser::start()?;
+    browser.resize(1280)?;
     browser.open(&format!("http://{}/#/mirrors", broker.http))?;
     browser.expect("[data-card=mirrors] tbody", &[words, "unknown"])?;
+    assert_eq!(browser.overflow("[data-card=mirrors] .scroll")?, 0, "the lag is off the screen");
     browser.open(&format!("http://{}/#/", broker.http))?;
     browser.expect("body", &["1 mirror in trouble"])
 }

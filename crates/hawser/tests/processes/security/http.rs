@@ -152,3 +152,56 @@ fn the_console_shows_records_configs_and_members_only_to_those_who_may_see_them(
     }
     locked.finish()
 }
+
+#[test]
+fn a_groups_lag_and_a_transactions_name_take_the_right_to_describe_them() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    let (mut admin, truck) = (locked.log_in("admin")?, login("truck", &password("truck")));
+    crate::client::open_a_transaction(&mut admin, "payroll", "stuck")?;
+    hawser_harness::run(&mut locked.hawser("admin", "group reset billing --to start -t scans"))?;
+    let (node, lag) = (locked.cluster.node(1), "GET /api/group-lag/1/of-billing");
+    let transactions = || answer(node, "GET /api/transactions", &[&truck]);
+
+    admin.set_acls(&[on_cluster(Describe)], &[])?;
+    wait_until("the right to the console", || transactions().contains("oldest"))?;
+    assert!(status(node, lag, &[&truck]) == 403 && !transactions().contains("payroll"));
+    let more = [on_group(Describe, "billing"), super::on_transaction(Describe, "payroll")];
+    admin.set_acls(&[on_cluster(Describe), more[0], more[1]], &[])?;
+    wait_until("both", || {
+        status(node, lag, &[&truck]) == 200 && transactions().contains("payroll")
+    })?;
+
+    // Without the console, Kafka's protocol still tells the lag in records.
+    admin.set_acls(&[more[0], on_topic(Describe, "scans")], &[])?;
+    let described = hawser_harness::run(&mut locked.hawser("truck", "group describe billing"))?;
+    assert!(
+        described.contains("total lag 1") && described.contains("time are unknown"),
+        "{described}"
+    );
+    locked.finish()
+}
+
+#[test]
+fn an_open_console_stops_sending_a_password_that_has_been_changed() -> Result<()> {
+    let (mut browser, locked) =
+        (crate::browser::Browser::start()?, Locked::with_truck(one_broker())?);
+    let (mut admin, node) = (locked.log_in("admin")?, locked.cluster.node(1));
+    admin.set_acls(&[on_cluster(Describe)], &[])?;
+    browser.open(&format!("http://truck:{}@{}/#/events", password("truck"), node.http))?;
+    browser.expect("main", &["scans"])?;
+
+    admin.set_password("truck", "another")?;
+
+    browser.expect(".alarm", &["no longer accepted", "Log in again"])?;
+    browser.evaluate(
+        "{ const ask = fetch; window.asked = 0; fetch = (...it) => (asked++, ask(...it)); }",
+    )?;
+    browser.evaluate("window.ticks = 0, setInterval(() => ticks++, 1000)")?;
+    wait_until("three polls to be due", || {
+        browser.evaluate("ticks > 3").is_ok_and(|it| it == true)
+    })?;
+    assert_eq!(browser.evaluate("asked")?, 0);
+    browser.open(&format!("http://truck:another@{}/#/topics", node.http))?;
+    browser.expect("[data-card=topics]", &["scans"])?;
+    locked.finish()
+}

@@ -22,6 +22,10 @@ pub struct SecondStats {
     pub bytes_out: u64,
     /// How many batches fell in each bucket of the histogram of commit waits.
     pub commit_waits: Vec<u32>,
+    /// For each stage of a write, how many were timed and their microseconds in all.
+    pub stages: Vec<(u64, u64)>,
+    /// For how long the broker's thread was stalled, in microseconds.
+    pub stall_micros: u64,
 }
 
 /// One disk's statistics for the last second.
@@ -39,6 +43,7 @@ hawser_format::schema! {
     }
     struct SecondStats {
         0 end: i64, 1 records_in: u64, 2 bytes_in: u64, 3 bytes_out: u64, 4 commit_waits: Vec<u32>,
+        5 stages: Vec<(u64, u64)> [since 6, ignorable], 6 stall_micros: u64 [since 6, ignorable],
     }
     struct DiskStats { 0 disk: DiskId, 1 fsync_micros: u64 }
 }
