@@ -28,6 +28,7 @@ mod membership;
 mod notes;
 mod overtaking;
 mod pacing;
+mod policy;
 mod publisher;
 mod quorum;
 mod refusals;

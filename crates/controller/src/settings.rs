@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use hawser_model::TopicSettings;
 
+use crate::policy::Policy;
+
 /// Below this, timers would keep a controller spinning.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(20);
 /// A broker is sent the whole metadata in one message, which may have 1 GiB. This leaves a margin.
@@ -34,6 +36,7 @@ pub struct Settings {
     pub max_replicas_per_broker: usize,
     /// No topic config, ACL, user, quota or throttle is added beyond this many bytes of them all.
     pub max_config_bytes: usize,
+    pub policy: Policy,
     /// The minimum time without a heartbeat after which a broker is fenced. A broker whose
     /// heartbeats are often late is given longer.
     pub broker_session_timeout: Duration,
@@ -74,6 +77,10 @@ hawser_model::dynamic_fields! {
     Settings, "controller": default_partitions, default_replication_factor, max_topics, max_replicas,
     max_replicas_per_broker, max_config_bytes, self_heal, repair_grace, auto_balance, balance_delay,
     auto_leader_rebalance, leader_rack, moves_per_disk, moves_per_broker,
+    policy.partitions.min, policy.partitions.max, policy.replicas.min, policy.replicas.max,
+    policy.min_isr.min, policy.min_isr.max, policy.retention.min, policy.retention.max,
+    policy.retention_bytes.min, policy.retention_bytes.max, policy.protected_topics,
+    policy.exempt_topics,
 }
 
 impl Default for Settings {
@@ -84,6 +91,7 @@ impl Default for Settings {
             is_standalone: false,
             topic_defaults: BTreeMap::new(),
             max_topics: 100_000,
+            policy: Policy::default(),
             max_config_bytes: 64 << 20,
             max_replicas: 3_200_000,
             max_replicas_per_broker: 200_000,
@@ -132,6 +140,7 @@ impl Settings {
                 MOST_METADATA_BYTES >> 20
             ));
         }
+        self.policy.check()?;
         let minimum = self.default_topic_settings()?.min_isr;
         let is_given = self.topic_defaults.contains_key("min.insync.replicas");
         if is_given && u16::from(minimum) > self.default_replication_factor {

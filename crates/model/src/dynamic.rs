@@ -29,8 +29,11 @@ pub const HEARTBEAT_INTERVAL: &str = "consumer.heartbeat.interval.ms";
 const UNLIMITED: u64 = i32::MAX as u64;
 const YEAR_MS: u64 = 365 * 24 * 3_600_000;
 const LONGEST_VALUE_BYTES: usize = 100;
+const LONGEST_NAMES_BYTES: usize = 16 << 10;
 const COUNT: Kind = Kind::Number(1..=UNLIMITED);
 const MEMORY: Kind = Kind::Number(1 << 20..=1 << 50);
+const TIME_OR_NONE: Kind = Kind::OrNone(&Kind::Milliseconds(0..=100 * YEAR_MS));
+const SIZE_OR_NONE: Kind = Kind::OrNone(&Kind::Number(0..=1 << 60));
 
 #[derive(Clone)]
 pub struct DynamicSetting {
@@ -50,6 +53,9 @@ pub enum Kind {
     Limit,
     /// Any word, or `none`.
     Name,
+    /// Words with commas between them.
+    Names,
+    OrNone(&'static Kind),
     Milliseconds(RangeInclusive<u64>),
     TopicDefault(&'static TopicSetting),
     OneOf(&'static [&'static str]),
@@ -59,7 +65,7 @@ pub enum Kind {
     Topic,
 }
 
-const OF_NODES: [(&str, Option<&str>, Kind); 23] = [
+const OF_NODES: [(&str, Option<&str>, Kind); 35] = [
     (LOG_LEVEL, None, Kind::LogLevel),
     ("clients.max_connections", Some("max.connections"), COUNT),
     ("clients.max_connections_per_address", Some("max.connections.per.ip"), Kind::Limit),
@@ -83,6 +89,18 @@ const OF_NODES: [(&str, Option<&str>, Kind); 23] = [
     ("controller.max_replicas", None, COUNT),
     ("controller.max_replicas_per_broker", None, COUNT),
     ("controller.max_config_bytes", None, COUNT),
+    ("controller.policy.partitions.min", None, Kind::Limit),
+    ("controller.policy.partitions.max", None, Kind::Limit),
+    ("controller.policy.replicas.min", None, Kind::Limit),
+    ("controller.policy.replicas.max", None, Kind::Limit),
+    ("controller.policy.min_isr.min", None, Kind::Limit),
+    ("controller.policy.min_isr.max", None, Kind::Limit),
+    ("controller.policy.retention.min", None, TIME_OR_NONE),
+    ("controller.policy.retention.max", None, TIME_OR_NONE),
+    ("controller.policy.retention_bytes.min", None, SIZE_OR_NONE),
+    ("controller.policy.retention_bytes.max", None, SIZE_OR_NONE),
+    ("controller.policy.protected_topics", None, Kind::Names),
+    ("controller.policy.exempt_topics", None, Kind::Names),
     ("controller.self_heal", None, Kind::Switch),
     ("controller.repair_grace", None, Kind::Milliseconds(0..=YEAR_MS)),
     ("controller.auto_balance", None, Kind::Switch),
@@ -155,6 +173,10 @@ impl DynamicSetting {
         Self { key: key.to_owned(), name: name.unwrap_or(key).to_owned(), kind }
     }
 
+    fn of_kind(&self, kind: &Kind) -> Self {
+        Self { kind: kind.clone(), ..self.clone() }
+    }
+
     /// Finds a setting of a group, or else of the cluster, by either of its names.
     pub fn named(is_of_group: bool, name: &str) -> Result<&'static Self, String> {
         let all = if is_of_group { &OF_GROUP[..] } else { &OF_CLUSTER[..] };
@@ -176,8 +198,10 @@ impl DynamicSetting {
     /// has one.
     pub fn parse(&self, name: &str, given: &str) -> Result<String, String> {
         let given = given.trim();
-        if given.len() > LONGEST_VALUE_BYTES && !matches!(self.kind, Kind::Topic) {
-            return Err(format!("the value of {name} may have {LONGEST_VALUE_BYTES} bytes"));
+        let is_long = matches!(self.kind, Kind::Topic | Kind::Names);
+        let longest = if is_long { LONGEST_NAMES_BYTES } else { LONGEST_VALUE_BYTES };
+        if given.len() > longest {
+            return Err(format!("the value of {name} may have {longest} bytes"));
         }
         let within = |range: &RangeInclusive<u64>, number: Option<u64>, what: &str, unit: &str| {
             let number = number.filter(|it| range.contains(it)).map(|it| it.to_string());
@@ -205,6 +229,9 @@ impl DynamicSetting {
                 let ms = time.and_then(|it| it.as_millis().try_into().ok());
                 within(range, ms, "a time with its unit, such as 30s,", " ms")
             }
+            Kind::Names => Ok(given.to_owned()),
+            Kind::OrNone(_) if given == "none" => Ok(given.to_owned()),
+            Kind::OrNone(kind) => return self.of_kind(kind).parse(name, given),
             Kind::OneOf(words) => one_of(words),
             Kind::Reset => given.parse::<share::Reset>().map(|_| given.into()).map_err(Into::into),
             Kind::Topic if given.starts_with("__") => Err("no internal topic".to_owned()),
@@ -228,6 +255,7 @@ impl DynamicSetting {
             (Kind::Milliseconds(_), Ok(ms)) if !name.ends_with(".ms") => {
                 humantime::format_duration(Duration::from_millis(ms)).to_string()
             }
+            (Kind::OrNone(kind), Ok(_)) => self.of_kind(kind).show(name, stored),
             (Kind::Limit, Ok(UNLIMITED)) if name == self.key => "none".to_owned(),
             _ => stored.to_owned(),
         }

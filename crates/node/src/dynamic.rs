@@ -49,7 +49,7 @@ mod tests {
                 Kind::Number(range) | Kind::Milliseconds(range) => range.end().to_string(),
                 Kind::Switch => "false".to_owned(),
                 Kind::LogLevel => "TRACE".to_owned(),
-                Kind::Limit | Kind::Name => "7".to_owned(),
+                Kind::Limit | Kind::Name | Kind::Names | Kind::OrNone(_) => "7".to_owned(),
                 Kind::TopicDefault(_) | Kind::OneOf(_) | Kind::Reset | Kind::Topic => return None,
             };
             assert_eq!(it.parse(&it.key, &it.show(&it.key, &value)).as_ref(), Ok(&value));

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use hawser_model::dynamic::{self, Dynamic, Kind, Values};
 use hawser_model::metadata::{Cluster, Origin, Record, Topic};
-use hawser_model::{NodeId, TopicId, TopicSetting, TopicSettings};
+use hawser_model::{FeatureLevel, NodeId, TopicId, TopicSetting, TopicSettings};
 use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
 use hawser_protocol::peer::admin::{Plan, Rejection, SettingsChange};
 
@@ -18,8 +18,8 @@ use super::limits::record_configs;
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::topics::{change_settings, check_cleanup, checked, serve_each};
-use crate::Settings;
 use crate::heard::HeardControllers;
+use crate::{Settings, policy};
 
 /// A change of min ISR rewrites each partition, all in one step and one entry of the log.
 const MOST_REWRITTEN_PARTITIONS: usize = 30_000;
@@ -69,6 +69,7 @@ fn alter(
     }
     let mut effects = Effects::default();
     if group.is_none() {
+        check_level(pending, &values)?;
         check_together(pending, old, &values)?;
         effects = Effects::on_topics(pending, old, &values)?;
     }
@@ -82,6 +83,19 @@ fn alter(
         format!("{name} changes from {old} to {new} on {count} of the topics")
     });
     Ok(Plan { remarks: remarks.collect(), ..Plan::default() })
+}
+
+/// A controller of an earlier release would store a policy, and not enforce it.
+fn check_level(pending: &PendingImage, values: &Values) -> Outcome {
+    const POLICY_SINCE: FeatureLevel = FeatureLevel::new(6);
+    match values.keys().find(|key| key.starts_with(policy::KEY_PREFIX)) {
+        Some(key) if pending.cluster().feature_level() < POLICY_SINCE => {
+            let why =
+                format!("{key} needs feature level {POLICY_SINCE}; see `hawser features upgrade`");
+            reject(ErrorCode::InvalidConfig, why)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Refuses what a controller would refuse in its file, unless that fault is there already.

@@ -328,6 +328,7 @@ fn reassign(
         );
         return reject(ErrorCode::InvalidReplicationFactor, why);
     }
+    super::topics::admit_resizing(mover.pending, id.topic, target.len(), brokers.len())?;
     let disk = |&broker: &NodeId| match present(broker) {
         Some(replica) => Ok(place(replica)),
         None => disk_for_new_replica(mover, id, broker),

@@ -19,6 +19,7 @@ use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::placement::usable_brokers;
 use super::racks::in_rack_of;
+use super::topics::admit_resizing;
 use crate::notes::Note;
 
 pub fn set_replication_factor(
@@ -42,6 +43,7 @@ pub fn set_replication_factor(
     let (min_isr, counts) =
         (topic.settings.min_isr, topic.partitions().map(|(id, it)| (id, target_places(it).len())));
     let due = Vec::from_iter(counts.filter(|it| it.1 != factor));
+    due.iter().try_for_each(|it| admit_resizing(pending, id, it.1, factor))?;
     check_limit_on_replicas(pending, due.iter().map(|it| factor.saturating_sub(it.1)).sum())?;
 
     // Each choice depends on those before it, and any may fail.

@@ -24,7 +24,7 @@ use super::placement::{Placer, has_only_failed_disks, listed_disks, usable_broke
 use super::reporter::EventText;
 use super::{producer_ranges, tiers};
 use crate::notes::Note;
-use crate::rules;
+use crate::{policy, rules};
 
 /// Partitions with fewer replicas than [`COUNTED_REPLICAS`] take less work, so more of them fit.
 const MOST_REPLICAS_AT_ONCE: usize = MOST_NEW_PARTITIONS as usize * COUNTED_REPLICAS;
@@ -42,6 +42,15 @@ struct Shape<'a> {
     assigned: Option<&'a [Vec<NodeId>]>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Maker {
+    Client {
+        validate_only: bool,
+    },
+    /// A copy must be like its source, whatever the policy says.
+    Mirror,
+}
+
 pub fn create_topics(
     pending: &mut PendingImage,
     held: &HeldNames,
@@ -51,7 +60,7 @@ pub fn create_topics(
     let mut budget = MOST_REPLICAS_AT_ONCE;
     let create = |pending: &mut PendingImage, it: &NewTopic| {
         refuse_if_reserved(pending, &it.name)?;
-        create_topic(pending, held, it, validate_only, &mut budget)
+        create_topic(pending, held, it, Maker::Client { validate_only }, &mut budget)
     };
     serve_each(pending, topics, |topic| &topic.name, create)
 }
@@ -62,7 +71,7 @@ pub fn create_copy(
     held: &HeldNames,
     topic: &NewTopic,
 ) -> Outcome<CreatedTopic> {
-    create_topic(pending, held, topic, false, &mut { MOST_REPLICAS_AT_ONCE })
+    create_topic(pending, held, topic, Maker::Mirror, &mut { MOST_REPLICAS_AT_ONCE })
 }
 
 fn refuse_if_reserved(pending: &PendingImage, name: &str) -> Outcome {
@@ -76,9 +85,10 @@ fn create_topic(
     pending: &mut PendingImage,
     held: &HeldNames,
     NewTopic { name, layout, settings }: &NewTopic,
-    validate_only: bool,
+    maker: Maker,
     budget: &mut usize,
 ) -> Outcome<CreatedTopic> {
+    let validate_only = maker == Maker::Client { validate_only: true };
     check_name(name)?;
     if pending.cluster().topic_named(name).is_some() {
         return reject(ErrorCode::TopicAlreadyExists, format!("topic '{name}' already exists"));
@@ -105,6 +115,11 @@ fn create_topic(
             Shape { partitions, replicas, assigned: None }
         }
     };
+    if maker != Maker::Mirror {
+        let (partitions, replicas) = (shape.partitions, shape.replicas);
+        let new = policy::Shape { partitions, replicas, settings: &settings };
+        pending.settings().policy.admit(name, None, new)?;
+    }
     let placer = check_shape(pending, &shape, budget)?;
     // Groups and transactions must work in a cluster that is full.
     if !Topic::is_internal_name(name) {
@@ -151,7 +166,11 @@ pub fn grow_topics(
 ) -> Vec<Outcome> {
     let mut budget = MOST_REPLICAS_AT_ONCE;
     let grow = |pending: &mut PendingImage, growth: &NewPartitions| {
-        refuse_if_mirrored(known_topic(pending, growth.topic)?)?;
+        let topic = known_topic(pending, growth.topic)?;
+        refuse_if_mirrored(topic)?;
+        let old = policy::Shape::of(topic);
+        let new = policy::Shape { partitions: old.partitions.max(growth.total as usize), ..old };
+        pending.settings().policy.admit(&topic.name, Some(old), new)?;
         grow_topic(pending, growth, validate_only, &mut budget)
     };
     serve_each(pending, topics, |growth| growth.topic, grow)
@@ -206,6 +225,15 @@ fn alter_topic(
     let mut changed = overrides.keys().chain(topic.settings.overrides.keys()).filter(is_changed);
     if changed.any(|name| Origin::dictates(name)) {
         refuse_if_mirrored(topic)?;
+    }
+    // A config that is not valid is refused as such below.
+    if let Ok(settings) = &topic.settings.altered(overrides.clone(), &defaults(pending)?) {
+        let old = policy::Shape::of(topic);
+        pending.settings().policy.admit(
+            &topic.name,
+            Some(old),
+            policy::Shape { settings, ..old },
+        )?;
     }
     override_configs(pending, alteration.topic, overrides, validate_only)
 }
@@ -308,10 +336,19 @@ pub fn delete_topic(pending: &mut PendingImage, held: &mut HeldNames, id: TopicI
     if topic.is_internal() {
         return reject(ErrorCode::InvalidRequest, "the brokers' own topics cannot be deleted");
     }
+    pending.settings().policy.admit_deletion(&topic.name)?;
     held.hold(&topic.name);
     pending.log_event(EventText::topic_deleted(&topic.name));
     pending.record(Record::RemoveTopic(id));
     Ok(())
+}
+
+/// Checks a change of one partition's replication factor against the policy.
+pub fn admit_resizing(pending: &PendingImage, id: TopicId, from: usize, to: usize) -> Outcome {
+    let topic = known_topic(pending, id)?;
+    let [old, new] =
+        [from, to].map(|replicas| policy::Shape { replicas, ..policy::Shape::of(topic) });
+    pending.settings().policy.admit(&topic.name, Some(old), new)
 }
 
 pub fn change_settings(pending: &mut PendingImage, id: TopicId, settings: TopicSettings) {

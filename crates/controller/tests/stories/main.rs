@@ -8,6 +8,7 @@ mod healing;
 mod keyless;
 mod large;
 mod moves;
+mod policy;
 mod quorum;
 mod racks;
 mod reach;

@@ -71,7 +71,7 @@ fn ask(world: &mut World, change: SettingsChange, validate_only: bool) -> Result
     plans.remove(0).map(|plan| plan.remarks.join("; ")).map_err(|why| why.message)
 }
 
-fn alter(world: &mut World, words: &str) -> Result<String, String> {
+pub fn alter(world: &mut World, words: &str) -> Result<String, String> {
     ask(world, change(words), false)
 }
 

@@ -85,3 +85,34 @@ impl Field for Option<String> {
         *self = (stored != "none").then(|| stored.to_owned());
     }
 }
+
+impl Field for Option<u64> {
+    fn get(&self) -> String {
+        self.map_or("none".to_owned(), |it| it.to_string())
+    }
+
+    fn set(&mut self, stored: &str) {
+        *self = stored.parse().ok();
+    }
+}
+
+impl Field for Option<Duration> {
+    fn get(&self) -> String {
+        self.map(|it| it.as_millis() as u64).get()
+    }
+
+    fn set(&mut self, stored: &str) {
+        *self = stored.parse().ok().map(Duration::from_millis);
+    }
+}
+
+impl Field for Vec<String> {
+    fn get(&self) -> String {
+        self.join(",")
+    }
+
+    fn set(&mut self, stored: &str) {
+        let words = stored.split(',').map(str::trim).filter(|it| !it.is_empty());
+        *self = words.map(str::to_owned).collect();
+    }
+}

@@ -54,7 +54,8 @@ pub fn of_dynamic(setting: &DynamicSetting) -> Type {
         Kind::Switch => Type::Boolean,
         Kind::Number(range) if *range.end() > i32::MAX as u64 => Type::Long,
         Kind::Number(_) | Kind::Limit => Type::Int,
-        Kind::Name | Kind::OneOf(_) | Kind::Reset | Kind::Topic => Type::Text,
+        Kind::Names => Type::List,
+        Kind::Name | Kind::OrNone(_) | Kind::OneOf(_) | Kind::Reset | Kind::Topic => Type::Text,
         Kind::LogLevel | Kind::Milliseconds(_) => of_name(&setting.name),
         Kind::TopicDefault(config) => of_name(config.name),
     }
