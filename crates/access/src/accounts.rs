@@ -20,6 +20,7 @@ use crate::{Offer, Proof, Secret, User, decoy, subject};
 #[derive(Clone)]
 pub struct Accounts {
     super_users: BTreeSet<String>,
+    name_rules: crate::NameRules,
     admin: Option<Admin>,
     /// The key of made-up salts. It is this node's own until the cluster's is known.
     salt_key: ClusterSecret,
@@ -54,7 +55,17 @@ pub enum Refused {
 impl Accounts {
     pub fn new(super_users: BTreeSet<String>, random: [u8; 16]) -> Self {
         let verified = Arc::new(Verified::new(random));
-        Self { super_users, admin: None, salt_key: ClusterSecret::new(random), verified }
+        Self {
+            super_users,
+            name_rules: Default::default(),
+            admin: None,
+            salt_key: ClusterSecret::new(random),
+            verified,
+        }
+    }
+
+    pub fn with_name_rules(self, name_rules: crate::NameRules) -> Self {
+        Self { name_rules, ..self }
     }
 
     pub fn with_admin(self, name: &str, password: Secret) -> Self {
@@ -85,9 +96,9 @@ impl Accounts {
     }
 
     /// The user of a certificate that TLS has already verified. As in Kafka, the user's name is the
-    /// certificate's subject.
+    /// certificate's subject, or what the rules make of that.
     pub fn certified(&self, certificate: &[u8]) -> Option<User> {
-        let name = subject::name_in(certificate)?;
+        let name = self.name_rules.name_of(&subject::name_in(certificate)?)?;
         let was_super =
             subject::former_spelling(&name).is_some_and(|it| self.super_users.contains(&it));
         let user = self.user(&name, Proof::Certificate);

@@ -7,6 +7,7 @@ mod accounts;
 pub mod audit;
 mod decoy;
 pub mod http;
+mod name_rules;
 mod node_secret;
 mod offer;
 mod rights;
@@ -19,6 +20,7 @@ mod verified;
 
 pub use accounts::{Accounts, Refused};
 pub use hawser_model::metadata::Operation;
+pub use name_rules::NameRules;
 pub use node_secret::{Handshake, NodeSecret, Side};
 pub use offer::Offer;
 pub use rights::{Resource, Rights};

@@ -154,7 +154,7 @@ impl Limits {
         let (kind, name) = resource.key();
         let rules = self.grants.iter().flatten().flat_map(|grants| grants.rules_for(kind, name));
         let mut is_allowed = false;
-        for rule in rules.filter(|rule| rule.host.is_none_or(|host| host == self.host)) {
+        for rule in rules.filter(|rule| rule.applies_to(self.host)) {
             let names_it = rule.operation == operation || rule.operation == Operation::All;
             match rule.permission {
                 Permission::Deny if names_it => return false,
@@ -253,7 +253,11 @@ mod tests {
             None => (Matching::Literal, topic.to_owned()),
         };
         let pattern = Pattern { kind: ResourceKind::Topic, matching, name };
-        Acl { pattern, user: user.to_owned(), rule: Rule { permission, operation, host: None } }
+        Acl {
+            pattern,
+            user: user.to_owned(),
+            rule: Rule { permission, operation, host: None, prefix: None },
+        }
     }
 
     fn truck_under<const N: usize>(acls: [Acl; N]) -> Rights {
@@ -314,6 +318,19 @@ mod tests {
         ]);
         assert!(truck.allows(Write, Topic("scans")));
         assert!(!truck.allows(Read, Topic("scans")));
+    }
+
+    #[test]
+    fn a_range_covers_just_the_addresses_with_its_prefix() {
+        let from = |range, acl: Acl| Acl { rule: acl.rule.for_host(range).unwrap(), ..acl };
+        let may_write = |allowed, denied| {
+            let rules = [(allowed, Allow), (denied, Deny)];
+            truck_under(rules.map(|(range, it)| from(range, acl(it, "truck", Write, "scans"))))
+                .allows(Write, Topic("scans"))
+        };
+        assert!(may_write("10.0.0.0/8", "10.0.0.2/31") && may_write("10.0.0.77/24", "::/0"));
+        assert!(!may_write("10.0.0.0/8", "10.0.0.0/31") && !may_write("*", "0.0.0.0/0"));
+        assert!(!may_write("10.0.1.0/24", "::1") && !may_write("::/0", "::1"));
     }
 
     #[test]

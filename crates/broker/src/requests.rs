@@ -41,7 +41,9 @@ use std::time::Duration;
 
 use hawser_access::{Rights, User};
 use hawser_model::{Map, Nonce, PartitionId};
-use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions, is_of_share_groups};
+use hawser_protocol::kafka::{
+    Request, RequestBody, Response, api_versions, is_of_share_groups, refuse_if_misrouted,
+};
 
 use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_config_resources};
 pub use self::prefetching::written_by;
@@ -350,7 +352,10 @@ fn handle(
         Metadata(it) => metadata.handle(cx, rights, sender, header, it).map(Waiting::Metadata),
         FindCoordinator(it) => find_coordinator::handle(cx, rights, listener, version, it)
             .map(Waiting::FindCoordinator),
-        ApiVersions(_) => respond(api_versions(version, cx.view.serves_share_groups())),
+        ApiVersions(it) => respond(
+            refuse_if_misrouted(&it, &cx.view.config.cluster, cx.view.config.id)
+                .unwrap_or_else(|| api_versions(version, cx.view.serves_share_groups())),
+        ),
         SaslHandshake(_) => respond(sasl::handshake()),
         SaslAuthenticate(_) => respond(sasl::authenticate()),
         ListOffsets(it) => list_offsets::handle(cx, &rights, version, it).map(Waiting::ListOffsets),
@@ -412,7 +417,9 @@ fn handle(
         DescribeProducers(it) => respond(describe_producers::handle(cx, &rights, it)),
 
         DescribeCluster(it) => respond(describe_cluster::handle(cx.view, &rights, listener, it)),
-        DescribeLogDirs(it) => respond(describe_log_dirs::handle(cx, &rights, it)),
+        DescribeLogDirs(it) if version < describe_log_dirs::CORDON_VERSION => {
+            respond(describe_log_dirs::handle(cx, &rights, &it, &[]))
+        }
         DescribeTopicPartitions(it) => {
             respond(metadata::pages::handle(cx.view, &rights, listener, &it))
         }
@@ -429,6 +436,7 @@ fn handle(
         | AlterConfigs(_)
         | IncrementalAlterConfigs(_)
         | AlterReplicaLogDirs(_)
+        | DescribeLogDirs(_)
         | ElectLeaders(_)
         | AlterPartitionReassignments(_)
         | ListPartitionReassignments(_)

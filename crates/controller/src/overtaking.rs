@@ -292,7 +292,7 @@ mod tests {
         let grant = AccessChange::AddAcl(Acl {
             pattern: Pattern { kind, matching, name: "scans".into() },
             user: "leaver".into(),
-            rule: Rule { permission, operation, host: None },
+            rule: Rule { permission, operation, host: None, prefix: None },
         });
         let mut overtaking = Overtaking::after(0);
         let mut ask = |serial, list| {

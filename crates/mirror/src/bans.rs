@@ -104,7 +104,11 @@ mod tests {
     fn acl(permission: Permission, user: &str, operation: Operation, topic: &str) -> Acl {
         let pattern =
             Pattern { kind: ResourceKind::Topic, matching: Matching::Literal, name: topic.into() };
-        Acl { pattern, user: user.into(), rule: Rule { permission, operation, host: None } }
+        Acl {
+            pattern,
+            user: user.into(),
+            rule: Rule { permission, operation, host: None, prefix: None },
+        }
     }
 
     #[test]

@@ -200,7 +200,10 @@ schema! {
     enum ScramHash { 1 Sha256, 2 Sha512 }
     struct Acl { 0 pattern: Pattern, 1 user: String, 2 rule: Rule }
     struct Pattern { 0 kind: ResourceKind, 1 matching: Matching, 2 name: String }
-    struct Rule { 0 permission: Permission, 1 operation: Operation, 2 host: Option<IpAddr> }
+    struct Rule {
+        0 permission: Permission, 1 operation: Operation, 2 host: Option<IpAddr>,
+        3 prefix: Option<u8> [since 6],
+    }
     enum ResourceKind { 2 Topic, 3 Group, 4 Cluster, 5 TransactionalId }
     enum Matching { 3 Literal, 4 Prefixed }
     enum Permission { 2 Deny, 3 Allow }

@@ -22,8 +22,8 @@ use std::time::Duration;
 use anyhow::Result;
 use hawser_access::sasl::{self, Mechanism, Proving, Step};
 use hawser_access::{Accounts, Offer, Proof, Refused, Rights, Secret, User};
-use hawser_model::Now;
 use hawser_model::metadata::{Access, AccessVersion, Cluster, ClusterSecret};
+use hawser_model::{NodeId, Now};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -61,6 +61,7 @@ pub struct Authenticator {
     pub awaits_disks: AtomicBool,
     /// For the ApiVersions requests that are answered before a login.
     pub serves_share_groups: AtomicBool,
+    pub cluster_and_node: (String, NodeId),
     /// It takes the place of the lease on a node without a broker.
     barrier: Option<Barrier>,
     throttle: LoginThrottle,
@@ -115,7 +116,8 @@ impl Authenticator {
         metrics: Arc<Metrics>,
     ) -> Result<Arc<Self>> {
         let security = &config.security;
-        let mut accounts = Accounts::new(security.super_users.0.clone(), rand::random());
+        let mut accounts = Accounts::new(security.super_users.0.clone(), rand::random())
+            .with_name_rules(security.principal_mapping_rules.clone());
         if let Some(path) = &security.admin_password_file {
             let password = secrets::read("security.admin_password_file", path)?;
             accounts = accounts.with_admin(&security.admin_user, password);
@@ -130,7 +132,13 @@ impl Authenticator {
         let operators_proof = OperatorsProof::of(config)?;
         let has_logins = config.authenticates_clients();
         let serves_share_groups = config.broker.share_groups.into();
-        Ok(Arc::new(Self { has_logins, operators_proof, serves_share_groups, ..new }))
+        Ok(Arc::new(Self {
+            has_logins,
+            operators_proof,
+            serves_share_groups,
+            cluster_and_node: (config.cluster.clone(), config.id),
+            ..new
+        }))
     }
 
     fn new(
@@ -154,6 +162,7 @@ impl Authenticator {
             is_open: watch::Sender::new(None),
             awaits_disks: AtomicBool::new(false),
             serves_share_groups: AtomicBool::new(false),
+            cluster_and_node: Default::default(),
             barrier,
             throttle: LoginThrottle::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),

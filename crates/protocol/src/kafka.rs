@@ -33,7 +33,7 @@ pub use kafka_protocol::messages;
 pub use kafka_protocol::protocol::StrBytes;
 pub use outgoing::Outgoing;
 pub use rows::{Rows, Table};
-pub use versions::api_versions;
+pub use versions::{api_versions, refuse_if_misrouted};
 
 use std::time::Duration;
 

@@ -47,6 +47,8 @@ const TOPIC_ID_VERSION: i16 = 10;
 /// to the broker to add the partition to the transaction.
 const ABORTABLE_VERSION: i16 = 4;
 const TRANSACTIONS_V2_VERSION: i16 = 5;
+/// From this version on, TxnOffsetCommit names topics by id.
+const TRANSACTION_TOPIC_ID_VERSION: i16 = 6;
 
 /// A request that waits for its offsets to be committed.
 #[derive(Debug)]
@@ -222,7 +224,10 @@ pub fn in_transaction(
     let digest = profile.fails_doubtful_writes.then(|| digest_of(&request));
     let count: usize = request.topics.iter().map(|it| it.partitions.len()).sum();
     let topics = request.topics.drain(..).map(|topic| {
-        let named = TopicRef::Name(topic.name.0.clone());
+        let named = match version {
+            TRANSACTION_TOPIC_ID_VERSION.. => TopicRef::Id(topic.topic_id),
+            _ => TopicRef::Name(topic.name.0.clone()),
+        };
         let partitions = topic.partitions.iter().map(|it| {
             let (epoch, metadata) = (it.committed_leader_epoch, it.committed_metadata.as_ref());
             let offset = committed(cx.view, it.committed_offset, epoch, metadata);
@@ -231,7 +236,7 @@ pub fn in_transaction(
             answer.with_partition_index(it.partition_index)
         });
         let answer = TxnOffsetCommitResponseTopic::default().with_partitions(partitions.collect());
-        answer.with_name(topic.name)
+        answer.with_name(topic.name).with_topic_id(topic.topic_id)
     });
     let response = TxnOffsetCommitResponse::default().with_topics(topics.collect()).into();
     let mut storing = None;
@@ -265,7 +270,8 @@ fn digest_of(request: &TxnOffsetCommitRequest) -> u64 {
     request.group_id.as_str().hash(&mut hasher);
     for topic in &request.topics {
         for it in &topic.partitions {
-            (topic.name.as_str(), it.partition_index, it.committed_offset).hash(&mut hasher);
+            (topic.name.as_str(), topic.topic_id, it.partition_index, it.committed_offset)
+                .hash(&mut hasher);
             (it.committed_leader_epoch, it.committed_metadata.as_deref()).hash(&mut hasher);
         }
     }

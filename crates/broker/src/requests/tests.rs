@@ -73,7 +73,8 @@ fn is_deletion_proposed(is_revoked_meanwhile: bool) -> bool {
     let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
     let pattern =
         Pattern { kind: ResourceKind::Topic, matching: Matching::Literal, name: "scans".into() };
-    let rule = Rule { permission: Permission::Allow, operation: Operation::All, host: None };
+    let rule =
+        Rule { permission: Permission::Allow, operation: Operation::All, host: None, prefix: None };
     let acl = Acl { pattern, user: "leaver".into(), rule };
     shared.view.cluster.apply(&Record::Access(AccessChange::AddAcl(acl.clone()).into()));
     let user = User { name: "leaver".into(), proof: Proof::Certificate, is_super: false };

@@ -23,6 +23,12 @@ pub fn check_limit_on_topic(pending: &PendingImage) -> Outcome {
 /// Records all of these or none. Records that add no bytes are accepted even at the limit.
 pub fn record_configs(pending: &mut PendingImage, records: Vec<Record>) -> Outcome {
     let cluster = pending.cluster();
+    if let Err(too_new) = hawser_format::check(&records, cluster.feature_level()) {
+        return reject(
+            ErrorCode::InvalidRequest,
+            format!("{too_new}; see `hawser features upgrade`"),
+        );
+    }
     check_limit_on_configs(pending, records.iter().map(|it| cluster.config_growth(it)).sum())?;
     let added = records.iter().filter(|it| !matches!(it, Record::Throttle(_)));
     check_space(pending, added.map(|it| cluster.config_growth(it)).sum())?;

@@ -66,7 +66,12 @@ fn configs_acls_and_quotas_together_keep_the_metadata_image_small_and_can_always
             name: long.clone(),
         },
         user: "ann".into(),
-        rule: Rule { permission: Permission::Allow, operation: Right::Read, host: None },
+        rule: Rule {
+            permission: Permission::Allow,
+            operation: Right::Read,
+            host: None,
+            prefix: None,
+        },
     };
     let access = |change| Request::ChangeAccess(vec![vec![change]]);
     let entity = Entity { user: Some(EntityName::Named(long.clone())), client_id: None };

@@ -363,7 +363,12 @@ fn offsets_are_kept_from_when_an_acl_hid_their_topic_although_the_assignor_was_p
             name: name.into(),
         },
         user: "ann".into(),
-        rule: Rule { permission: Permission::Allow, operation: Operation::Read, host: None },
+        rule: Rule {
+            permission: Permission::Allow,
+            operation: Operation::Read,
+            host: None,
+            prefix: None,
+        },
     };
     for name in ["scans", "scans-of-letters"] {
         stage.cluster.apply(&Record::Access(AccessChange::AddAcl(allow(name)).into()));

@@ -1,8 +1,5 @@
 //! `hawser acl`: lists, adds and removes ACLs.
 
-use std::collections::BTreeSet;
-use std::net::IpAddr;
-
 use anyhow::{Context, Result, bail};
 use hawser_model::metadata::{Acl, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
 use hawser_protocol::kafka::messages::create_acls_request::AclCreation;
@@ -11,12 +8,16 @@ use hawser_protocol::kafka::messages::describe_acls_response::{
     AclDescription, DescribeAclsResource,
 };
 use hawser_protocol::kafka::messages::{CreateAclsRequest, DeleteAclsRequest};
+use std::collections::BTreeSet;
 
 use crate::remote::{self, Brokers, Target};
 use crate::show;
 
 const VERSION: i16 = 3;
 const USER: &str = "User:";
+
+const ANY_HOST: Rule =
+    Rule { permission: Permission::Deny, operation: Operation::All, host: None, prefix: None };
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  hawser acl add truck write --topic scans\n  \
@@ -57,9 +58,9 @@ struct Selection {
     /// Deny the operations, whatever other ACLs allow
     #[arg(long)]
     deny: bool,
-    /// Only from this client address
-    #[arg(long, value_name = "IP")]
-    host: Option<IpAddr>,
+    /// Only from this client address, or range such as 10.1.0.0/16
+    #[arg(long, value_name = "IP", value_parser = parse_host)]
+    host: Option<Rule>,
 }
 
 #[derive(clap::Args)]
@@ -108,7 +109,7 @@ impl Selection {
             self.operations.iter().map(move |&operation| Acl {
                 pattern: Pattern { kind, matching, name: name.to_owned() },
                 user: without_prefix(&self.name).to_owned(),
-                rule: Rule { permission, operation, host: self.host.map(|it| it.to_canonical()) },
+                rule: Rule { permission, operation, ..self.host.unwrap_or(ANY_HOST) },
             })
         });
         acls.collect()
@@ -136,7 +137,7 @@ fn on_the_wire(Acl { pattern, user, rule }: &Acl) -> AclCreation {
         .with_resource_name(pattern.name.clone().into())
         .with_resource_pattern_type(pattern.matching as i8)
         .with_principal(format!("{USER}{user}").into())
-        .with_host(host(rule).into())
+        .with_host(rule.host_text().into())
         .with_operation(rule.operation as i8)
         .with_permission_type(rule.permission as i8)
 }
@@ -152,13 +153,14 @@ fn from_the_wire(resource: &DescribeAclsResource, acl: &AclDescription) -> Optio
         rule: Rule {
             permission: Permission::from_wire(acl.permission_type)?,
             operation: Operation::from_wire(acl.operation)?,
-            host: acl.host.parse().ok(),
+            ..ANY_HOST.for_host(&acl.host)?
         },
     })
 }
 
-fn host(rule: &Rule) -> String {
-    rule.host.map_or(Acl::WILDCARD.to_owned(), |host| host.to_string())
+/// Of the result, only the host counts.
+fn parse_host(text: &str) -> Result<Rule, &'static str> {
+    ANY_HOST.for_host(text).ok_or("write an IP address, or a range such as 10.1.0.0/16")
 }
 
 fn add(brokers: &Brokers, acls: &BTreeSet<Acl>) -> Result<()> {
@@ -207,7 +209,7 @@ fn describe(acls: &BTreeSet<Acl>) -> String {
             right,
             format!("{:?}{prefix}", pattern.kind),
             pattern.name.clone(),
-            host(rule),
+            rule.host_text(),
         ]
     });
     show::table(["USER", "RIGHT", "ON", "NAME", "FROM"], rows)

@@ -26,6 +26,7 @@ mod log_start;
 mod may_stop;
 mod mirrors;
 mod moves;
+mod newest_versions;
 mod node;
 mod oauth;
 mod replication_factor;

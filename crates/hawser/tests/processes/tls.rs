@@ -44,6 +44,35 @@ fn java(cluster: &Cluster, trusted: &Authority, identity: &str, line: &str) -> R
 }
 
 #[test]
+fn mapped_names_and_ranges_of_addresses_work_as_in_kafka() -> Result<()> {
+    let (nodes, clients) = (Authority::new()?, Authority::new()?);
+    let cluster = with_identity(one_broker(), &nodes.issue("node")?)
+        .set("tls.client_ca", clients.root())
+        .set("tls.peer_ca", nodes.root())
+        .set("security.principal_mapping_rules", "RULE:^CN=(boss|truck),O=(.*)$/$1@$2/L")
+        .set("security.super_users", "User:boss@depot")
+        .start()?;
+    let (boss, truck) = (clients.issue("boss")?, clients.issue("truck")?);
+    let java = |identity, line: &str| java(&cluster, &nodes, identity, line);
+    java(&boss, "TopicCommand --create --topic scans")?;
+    let change = |verb, permission, range| {
+        let whom = format!("--{permission}-principal User:truck@depot --{permission}-host {range}");
+        java(&boss, &format!("AclCommand --{verb} --force {whom} --operation Read --topic scans"))
+    };
+    let may_see = || java(&truck, "TopicCommand --list").map(|it| it.contains("scans"));
+
+    change("add", "allow", "10.0.0.0/8")?;
+    assert!(!may_see()?);
+    change("add", "allow", "127.0.0.0/8")?;
+    assert!(may_see()?);
+    assert!(java(&boss, "AclCommand --list")?.contains("host=127.0.0.0/8"));
+    change("remove", "allow", "127.0.0.0/8")?;
+    assert!(!may_see()?);
+    assert!(!is_let_in(kcat(&cluster, &nodes, Some(&clients.issue("van")?))));
+    cluster.finish()
+}
+
+#[test]
 fn a_client_is_who_its_certificate_says_if_our_authority_has_signed_it() -> Result<()> {
     let (nodes, clients, foreign) = (Authority::new()?, Authority::new()?, Authority::new()?);
     let shape = with_identity(one_broker(), &nodes.issue("node")?)

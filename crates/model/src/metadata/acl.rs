@@ -5,6 +5,7 @@ use std::fmt;
 use std::net::IpAddr;
 use std::ops::Bound;
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 /// Allows or denies one user one operation on the resources that match a pattern.
@@ -39,6 +40,43 @@ pub struct Rule {
     pub operation: Operation,
     /// The client address that the rule applies to. `None` matches every address.
     pub host: Option<IpAddr>,
+    /// If set, it applies to every address that has the first so many bits of `host`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<u8>,
+}
+
+impl Rule {
+    pub const RANGES_SINCE: crate::FeatureLevel = crate::FeatureLevel::new(6);
+
+    /// This rule for the `*`, the address or the range such as `10.1.0.0/16` that Kafka calls its host.
+    pub fn for_host(self, text: &str) -> Option<Self> {
+        let (host, prefix) = match text {
+            Acl::WILDCARD => (None, None),
+            _ if let Ok(range) = text.parse::<IpNet>() => {
+                // A client's IPv4 address is never in this form, so such a denial would stop nobody.
+                let is_mapped = range.addr().to_canonical() != range.addr();
+                (!is_mapped).then_some((Some(range.addr()), Some(range.prefix_len())))?
+            }
+            _ => (Some(text.parse::<IpAddr>().ok()?.to_canonical()), None),
+        };
+        Some(Self { host, prefix, ..self })
+    }
+
+    pub fn host_text(&self) -> String {
+        match (self.host, self.prefix) {
+            (None, _) => Acl::WILDCARD.to_owned(),
+            (Some(host), None) => host.to_string(),
+            (Some(host), Some(prefix)) => format!("{host}/{prefix}"),
+        }
+    }
+
+    #[inline]
+    pub fn applies_to(&self, client: IpAddr) -> bool {
+        self.host.is_none_or(|host| match self.prefix {
+            None => host == client,
+            Some(prefix) => IpNet::new(host, prefix).is_ok_and(|range| range.contains(&client)),
+        })
+    }
 }
 
 impl Acl {
@@ -51,9 +89,9 @@ impl Acl {
 impl fmt::Display for Acl {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { user, pattern: Pattern { kind, matching, name }, rule } = self;
-        let Rule { permission, operation, host } = rule;
+        let Rule { permission, operation, host, .. } = rule;
         write!(f, "{permission:?} {user:?} {operation:?} on {matching:?} {kind:?} {name:?}")?;
-        host.iter().try_for_each(|host| write!(f, " from {host}"))
+        host.iter().try_for_each(|_| write!(f, " from {}", rule.host_text()))
     }
 }
 
@@ -191,7 +229,7 @@ mod tests {
                 name: ["scans", "trips"][bit(2)].into(),
             };
             let operation = [Operation::Read, Operation::Write][bit(3)];
-            let rule = Rule { permission: Permission::Allow, operation, host: None };
+            let rule = Rule { permission: Permission::Allow, operation, host: None, prefix: None };
             let user = ["ann", "bob"][bit(4)].into();
             access.apply(&AccessChange::AddAcl(Acl { pattern, user, rule }));
         }

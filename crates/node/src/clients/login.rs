@@ -18,7 +18,9 @@ use hawser_access::{Proof, User};
 use hawser_broker::Greeting;
 use hawser_protocol::kafka::client::CLIENT_ID;
 use hawser_protocol::kafka::messages::{ApiKey, SaslAuthenticateResponse, SaslHandshakeResponse};
-use hawser_protocol::kafka::{ErrorCode, Header, Request, RequestBody, Response, api_versions};
+use hawser_protocol::kafka::{
+    ErrorCode, Header, Request, RequestBody, Response, api_versions, refuse_if_misrouted,
+};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -51,7 +53,9 @@ pub enum Failure {
     Mechanism,
     #[error("it did not log in within {TIMEOUT:?}")]
     TooSlow,
-    #[error("its certificate has no subject to name it by")]
+    #[error(
+        "its certificate has no subject, or none that security.principal_mapping_rules gives a name"
+    )]
     Nameless,
     /// With what has been read of its request.
     #[error("it speaks HTTP")]
@@ -164,7 +168,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
                     api_versions_left =
                         api_versions_left.checked_sub(1).ok_or(Failure::OutOfTurn)?;
                     let has_share_groups = self.authenticator.serves_share_groups.load(Relaxed);
-                    self.respond(&header, api_versions(header.version, has_share_groups)).await?;
+                    let (cluster, node) = &self.authenticator.cluster_and_node;
+                    let answer = refuse_if_misrouted(&asked, cluster, *node)
+                        .unwrap_or_else(|| api_versions(header.version, has_share_groups));
+                    self.respond(&header, answer).await?;
                     continue;
                 }
                 _ => return Err(Failure::OutOfTurn),

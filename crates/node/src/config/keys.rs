@@ -54,6 +54,7 @@ keys! {
     security.admin_user,
     security.admin_password_file,
     security.super_users,
+    security.principal_mapping_rules,
     security.node_secret_file,
     security.node_secret_optional,
     security.allow_unauthenticated,

@@ -30,6 +30,7 @@ pub struct Security {
     /// `sasl`. The gain has no figure. See journal/security.md.
     pub admin_password_file: Option<PathBuf>,
     pub super_users: SuperUsers,
+    pub principal_mapping_rules: hawser_access::NameRules,
     /// If set, both ends of a link must prove that they know what is in this file.
     ///
     /// That keeps strangers from joining as nodes, and needs no certificates. It is off by default
@@ -56,6 +57,7 @@ impl Default for Security {
             admin_user: "admin".to_owned(),
             admin_password_file: None,
             super_users: SuperUsers::default(),
+            principal_mapping_rules: Default::default(),
             node_secret_file: None,
             node_secret_optional: false,
             allow_unauthenticated: false,

@@ -64,6 +64,20 @@ impl<T: Word + Ord> Value for BTreeSet<T> {
     }
 }
 
+/// One string, as in Kafka, or a list with a rule in each item.
+impl Value for hawser_access::NameRules {
+    fn assign(&mut self, value: &toml::Value) -> Result<(), String> {
+        let mut rules = Vec::<String>::new();
+        match value.as_str() {
+            Some(text) => rules.push(text.to_owned()),
+            None => rules.assign(value)?,
+        }
+        *self =
+            rules.join(",").parse().map_err(|why| format!("rules in Kafka's notation: {why}"))?;
+        Ok(())
+    }
+}
+
 impl<T: Word> Word for Option<T> {
     fn wanted() -> String {
         format!("{}, or \"none\"", T::wanted())

@@ -183,7 +183,7 @@ impl Mirrors {
                 "--from leads to this very cluster"
             );
             let mut plan = plan(&mut remote, &selector, cluster, (&name, &selection.groups))?;
-            let (permits, remarks) = permits::read(&mut remote, &selection)?;
+            let (permits, remarks) = permits::read(&mut remote, &selection, cluster)?;
             plan.surplus = mirroring::surplus_of(&permits, cluster, &selection);
             plan.remarks.extend(remarks.into_iter().map(|it| (it, Vec::new())));
             if !is_plan {

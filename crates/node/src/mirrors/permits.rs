@@ -56,7 +56,7 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
 /// The source's ACLs and quotas, unless this cluster is up to date with them.
 pub fn uncopied(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Result<Option<Permits>> {
     let Some(mirror) = cluster.mirror(mirror) else { return Ok(None) };
-    Ok(unless_copied(cluster, mirror, read(source, &mirror.selection)?.0))
+    Ok(unless_copied(cluster, mirror, read(source, &mirror.selection, cluster)?.0))
 }
 
 fn unless_copied(cluster: &Cluster, mirror: &Mirror, mut permits: Permits) -> Option<Permits> {
@@ -69,10 +69,15 @@ fn unless_copied(cluster: &Cluster, mirror: &Mirror, mut permits: Permits) -> Op
 }
 
 /// Also says what cannot be copied.
-pub fn read(source: &mut Remote, selection: &Selection) -> Result<(Permits, BTreeSet<String>)> {
+pub fn read(
+    source: &mut Remote,
+    selection: &Selection,
+    cluster: &Cluster,
+) -> Result<(Permits, BTreeSet<String>)> {
     let (mut permits, mut remarks) = Default::default();
     if selection.acls {
-        add_acls(source, &mut permits, &mut remarks).context("cannot copy the source's ACLs")?;
+        add_acls(source, cluster, &mut permits, &mut remarks)
+            .context("cannot copy the source's ACLs")?;
     }
     if selection.quotas {
         add_quotas(source, &mut permits, &mut remarks)
@@ -83,6 +88,7 @@ pub fn read(source: &mut Remote, selection: &Selection) -> Result<(Permits, BTre
 
 fn add_acls(
     source: &mut Remote,
+    cluster: &Cluster,
     permits: &mut Permits,
     remarks: &mut BTreeSet<String>,
 ) -> Result<()> {
@@ -101,7 +107,7 @@ fn add_acls(
                 && ResourceKind::from_wire(fields.kind).is_some()
                 && Operation::from_wire(fields.operation).is_some();
             let (who, what) = (it.principal.as_str(), on.resource_name.as_str());
-            match fields.acl().map_err(|why| why.message) {
+            match fields.acl(cluster.feature_level()).map_err(|why| why.message) {
                 Ok(acl) => _ = permits.acls.insert(acl),
                 Err(why) if may_deny => {
                     bail!("the denial for {who:?} on {what:?} would not hold here: {why}")

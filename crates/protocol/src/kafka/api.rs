@@ -79,7 +79,7 @@ served! {
     Fetch 4..=18, m::FetchRequest => fetch::Response;
     ListOffsets 1..=11, m::ListOffsetsRequest => m::ListOffsetsResponse;
     Metadata 0..=13, m::MetadataRequest => m::MetadataResponse;
-    ApiVersions 0..=4, m::ApiVersionsRequest => m::ApiVersionsResponse;
+    ApiVersions 0..=5, m::ApiVersionsRequest => m::ApiVersionsResponse;
     CreateTopics 2..=7, m::CreateTopicsRequest => m::CreateTopicsResponse;
     DeleteTopics 1..=6, m::DeleteTopicsRequest => m::DeleteTopicsResponse;
     InitProducerId 0..=5, m::InitProducerIdRequest => m::InitProducerIdResponse;
@@ -91,7 +91,7 @@ served! {
     IncrementalAlterConfigs 0..=1,
         m::IncrementalAlterConfigsRequest => m::IncrementalAlterConfigsResponse;
     AlterReplicaLogDirs 1..=2, m::AlterReplicaLogDirsRequest => m::AlterReplicaLogDirsResponse;
-    DescribeLogDirs 1..=4, m::DescribeLogDirsRequest => m::DescribeLogDirsResponse;
+    DescribeLogDirs 1..=5, m::DescribeLogDirsRequest => m::DescribeLogDirsResponse;
     ElectLeaders 0..=2, m::ElectLeadersRequest => m::ElectLeadersResponse;
     AlterPartitionReassignments 0..=1,
         m::AlterPartitionReassignmentsRequest => m::AlterPartitionReassignmentsResponse;
@@ -115,7 +115,7 @@ served! {
     DeleteGroups 0..=3, m::DeleteGroupsRequest => m::DeleteGroupsResponse;
     AddPartitionsToTxn 0..=3, m::AddPartitionsToTxnRequest => m::AddPartitionsToTxnResponse;
     AddOffsetsToTxn 0..=4, m::AddOffsetsToTxnRequest => m::AddOffsetsToTxnResponse;
-    TxnOffsetCommit 0..=5, m::TxnOffsetCommitRequest => m::TxnOffsetCommitResponse;
+    TxnOffsetCommit 0..=6, m::TxnOffsetCommitRequest => m::TxnOffsetCommitResponse;
     EndTxn 0..=5, m::EndTxnRequest => m::EndTxnResponse;
     WriteTxnMarkers 1..=2, m::WriteTxnMarkersRequest => m::WriteTxnMarkersResponse;
     ListTransactions 0..=2, m::ListTransactionsRequest => m::ListTransactionsResponse;

@@ -1,9 +1,10 @@
 //! ApiVersions: tells a client which requests it may send.
 
+use hawser_model::NodeId;
 use kafka_protocol::messages::api_versions_response::{
     ApiVersion, FinalizedFeatureKey, SupportedFeatureKey,
 };
-use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
+use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, ApiVersionsResponse};
 
 use super::api::{is_of_share_groups, is_served};
 use super::{ErrorCode, SERVED};
@@ -43,4 +44,20 @@ pub fn api_versions(version: i16, has_share_groups: bool) -> ApiVersionsResponse
         .with_supported_features(supported.collect())
         .with_finalized_features(finalized.collect())
         .with_finalized_features_epoch(0)
+}
+
+/// From version 5 on, a client may say which broker of which cluster it means to reach (KIP-1242). If
+/// that is not this one, it is sent back to its bootstrap servers before it can write here.
+pub fn refuse_if_misrouted(
+    request: &ApiVersionsRequest,
+    cluster: &str,
+    node: NodeId,
+) -> Option<ApiVersionsResponse> {
+    let code = match (request.cluster_id.as_deref(), NodeId::from_wire(request.node_id)) {
+        (None, None) => return None,
+        (Some(meant), Some(id)) if (meant, id) == (cluster, node) => return None,
+        (Some(_), Some(_)) => ErrorCode::RebootstrapRequired,
+        _ => ErrorCode::InvalidRequest,
+    };
+    Some(ApiVersionsResponse::default().with_error_code(code.code()))
 }

@@ -221,7 +221,7 @@ fn a_client_from_the_future_learns_how_to_ask_again_in_the_oldest_format() {
     let (_, seen) = client::decode_response::<ApiVersionsRequest>(frame, 0).unwrap();
     assert_eq!(seen.error_code, ErrorCode::UnsupportedVersion.code());
     let listed = seen.api_keys.iter().map(|it| (it.api_key, it.min_version, it.max_version));
-    assert_eq!(Vec::from_iter(listed), [(ApiKey::ApiVersions as i16, 0, 4)]);
+    assert_eq!(Vec::from_iter(listed), [(ApiKey::ApiVersions as i16, 0, 5)]);
 }
 
 #[test]

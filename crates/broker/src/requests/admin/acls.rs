@@ -118,8 +118,9 @@ fn describe_resource(pattern: &Pattern) -> DescribeAclsResource {
 
 pub fn create(admin: &mut Admin, request: &CreateAclsRequest) -> Option<CreateAclsResponse> {
     let [for_strangers, for_others] = [true, false].map(|it| authorize_if(it, admin, Alter));
+    let level = admin.view.cluster.feature_level();
     let results = admin.change_access(request.creations.iter().map(|asked| {
-        let acl = fields_of(asked).acl();
+        let acl = fields_of(asked).acl(level);
         let is_for_strangers = acl.as_ref().is_ok_and(User::admits_strangers);
         if is_for_strangers { &for_strangers } else { &for_others }.clone()?;
         Ok(vec![AccessChange::AddAcl(acl?)])

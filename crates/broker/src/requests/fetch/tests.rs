@@ -23,7 +23,12 @@ fn a_revocation_reaches_a_consumer_without_a_session_whose_partition_is_idle() {
     fsync(&mut shared, &mut manager, &effects);
     let pattern =
         Pattern { kind: ResourceKind::Topic, matching: Matching::Literal, name: "scans".into() };
-    let rule = Rule { permission: Permission::Allow, operation: Operation::Read, host: None };
+    let rule = Rule {
+        permission: Permission::Allow,
+        operation: Operation::Read,
+        host: None,
+        prefix: None,
+    };
     let acl = Acl { pattern, user: "leaver".into(), rule };
     let user = User { name: "leaver".into(), proof: Proof::Certificate, is_super: false };
     let (connection, client) = (ConnectionId(1), ([127, 0, 0, 1].into(), ListenerId(0)));

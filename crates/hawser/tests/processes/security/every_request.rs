@@ -38,7 +38,7 @@ fn every_request_takes_just_the_rights_that_are_named_here() -> Result<()> {
     topics(&mut walk)?;
     groups(&mut walk)?;
     offsets(&mut walk, &scans)?;
-    transactions(&mut walk)?;
+    transactions(&mut walk, &scans)?;
     operations(&mut walk)?;
     users(&mut walk)?;
     shares(&mut walk, locked.log_in("admin")?, &scans)?;
@@ -320,7 +320,7 @@ fn shares(walk: &mut Walk, opener: Connection, scans: &Topic) -> Result<()> {
     })
 }
 
-fn transactions(walk: &mut Walk) -> Result<()> {
+fn transactions(walk: &mut Walk, scans: &Topic) -> Result<()> {
     use {
         add_partitions_to_txn_request::*, txn_offset_commit_request::*,
         write_txn_markers_request::*,
@@ -341,6 +341,7 @@ fn transactions(walk: &mut Walk) -> Result<()> {
     walk.check(&[owner, on_group(Read, "g"), on_topic(Read, "scans")], |_| {
         let topic = with!(TxnOffsetCommitRequestTopic {
             name: name("scans"),
+            topic_id: scans.topic_id,
             partitions: vec![Default::default()]
         });
         with!(TxnOffsetCommitRequest {

@@ -1,7 +1,6 @@
 //! An ACL's fields as they come on the wire: either one ACL, or a filter over all of them.
 
-use std::net::IpAddr;
-
+use hawser_model::FeatureLevel;
 use hawser_model::metadata::{Acl, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Rejection;
@@ -27,7 +26,7 @@ pub struct Fields<'a> {
 impl Fields<'_> {
     /// Converts the fields to an ACL. An ACL that could never match a request is refused, since an
     /// operator might rely on it to deny access.
-    pub fn acl(&self) -> Checked<Acl> {
+    pub fn acl(&self, level: FeatureLevel) -> Checked<Acl> {
         let invalid = |advice| Rejection::new(ErrorCode::InvalidRequest, advice);
         let kind = ResourceKind::from_wire(self.kind)
             .ok_or(invalid("name a topic, a group, a transactional id or the cluster"))?;
@@ -47,8 +46,16 @@ impl Fields<'_> {
                 .ok_or(invalid("the permission type must be ALLOW or DENY"))?,
             operation: Operation::from_wire(self.operation)
                 .ok_or(invalid("no request that Hawser supports needs that operation"))?,
-            host: self.host.and_then(host).ok_or(invalid("a host is an IP address, or *"))?,
+            host: None,
+            prefix: None,
         };
+        let rule = (self.host.and_then(|text| rule.for_host(text)))
+            .ok_or(invalid("a host is an IP address, a range such as 10.1.0.0/16, or *"))?;
+        if rule.prefix.is_some() && level < Rule::RANGES_SINCE {
+            return Err(invalid(
+                "a range of addresses needs feature level 6; see `hawser features upgrade`",
+            ));
+        }
         Ok(Acl {
             pattern: Pattern { kind, matching, name: name.to_owned() },
             user: user.ok_or(invalid("write a principal as User:NAME"))?.to_owned(),
@@ -61,7 +68,7 @@ impl Fields<'_> {
         is(self.kind, pattern.kind as i8)
             && self.matches_name(pattern)
             && self.principal.is_none_or(|it| it.strip_prefix(USER_PREFIX) == Some(user))
-            && self.host.is_none_or(|it| host(it) == Some(rule.host))
+            && self.host.is_none_or(|it| rule.for_host(it) == Some(*rule))
             && is(self.operation, rule.operation as i8)
             && is(self.permission, rule.permission as i8)
     }
@@ -78,17 +85,9 @@ impl Fields<'_> {
     }
 }
 
-fn host(text: &str) -> Option<Option<IpAddr>> {
-    if text == Acl::WILDCARD {
-        return Some(None);
-    }
-    text.parse().ok().map(|address: IpAddr| Some(address.to_canonical()))
-}
-
 /// An ACL's principal and host, as they go on the wire.
 pub fn principal_and_host(acl: &Acl) -> (String, String) {
-    let host = acl.rule.host.map_or(Acl::WILDCARD.to_owned(), |host| host.to_string());
-    (format!("{USER_PREFIX}{}", acl.user), host)
+    (format!("{USER_PREFIX}{}", acl.user), acl.rule.host_text())
 }
 
 #[cfg(test)]
@@ -113,7 +112,8 @@ mod tests {
     #[test]
     fn a_filter_goes_by_the_patterns_text_unless_it_asks_what_applies() {
         let patterns = [(LITERAL, "scans"), (PREFIXED, "scans"), (PREFIXED, "sc"), (LITERAL, "*")];
-        let acls = patterns.map(|(matching, name)| fields(matching, name).acl().unwrap());
+        let acls = patterns
+            .map(|(matching, name)| fields(matching, name).acl(FeatureLevel::NEWEST).unwrap());
         let found = |filter: Fields| acls.each_ref().map(|acl| filter.matches(acl));
         assert_eq!(found(fields(LITERAL, "scans")), [true, false, false, false]);
         assert_eq!(found(fields(ANY, "scans")), [true, true, false, false]);
@@ -127,8 +127,21 @@ mod tests {
 
     #[test]
     fn a_denial_that_could_never_apply_is_refused() {
-        assert!(Fields { host: Some("depot.example"), ..fields(LITERAL, "scans") }.acl().is_err());
-        assert!(Fields { principal: Some("truck"), ..fields(LITERAL, "scans") }.acl().is_err());
-        assert!(fields(MATCH, "scans").acl().is_err());
+        assert!(
+            Fields { host: Some("depot.example"), ..fields(LITERAL, "scans") }
+                .acl(FeatureLevel::NEWEST)
+                .is_err()
+        );
+        assert!(
+            Fields { principal: Some("truck"), ..fields(LITERAL, "scans") }
+                .acl(FeatureLevel::NEWEST)
+                .is_err()
+        );
+        let from = |host, level| Fields { host: Some(host), ..fields(LITERAL, "scans") }.acl(level);
+        assert!(from("10.0.0.0/8", Rule::RANGES_SINCE).is_ok());
+        assert!(from("10.0.0.0/8", FeatureLevel::OLDEST).is_err());
+        let flawed = ["10.0.0.0/33", "10.0.0.0/", "::ffff:10.0.0.0/104"];
+        assert!(flawed.iter().all(|it| from(it, FeatureLevel::NEWEST).is_err()));
+        assert!(fields(MATCH, "scans").acl(FeatureLevel::NEWEST).is_err());
     }
 }
