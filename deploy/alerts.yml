@@ -180,6 +180,13 @@ groups:
         annotations:
           summary: "{{ $labels.group }} has a lag of {{ $value | humanize }} in {{ $labels.topic }}, and it is growing"
           action: "`hawser group describe` shows which partitions, and who reads them."
+      - alert: HawserGroupRebalancing
+        expr: sum by (job, group) (increase(hawser_group_rebalances_total[10m])) > 3
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.group }} keeps rebalancing"
+          action: "`hawser group describe` names the last reason and its member, and the coordinator's log has the others."
       - alert: HawserGroupLagUnknown
         expr: >
           max by (job, group, topic) (hawser_group_partitions_unmeasured) > 0

@@ -50,6 +50,7 @@ const TROUBLES: &[(&str, &[Series])] = &[
     ("HawserCertificateExpiring", &[("hawser_certificate_expiry_timestamp_seconds{}", "86400x60")]),
     ("HawserTokenKeysUnavailable", &[("hawser_jwks_fetches_failed_total{}", "0+1x60")]),
     ("HawserConnectionsRefused", &[("hawser_client_connections_refused_total{}", "0+1x60")]),
+    ("HawserGroupRebalancing", &[("hawser_group_rebalances_total{}", "0+1x60")]),
     ("HawserGroupFallingBehind", &[("hawser_group_lag_records{}", "200000+1000x60")]),
     (
         "HawserGroupLagUnknown",

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use hawser_harness::wait_until;
+use hawser_node::api::Health;
 use hawser_protocol::kafka::messages::txn_offset_commit_request::{
     TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
 };
@@ -17,10 +18,10 @@ use crate::shell::say;
 fn a_client_that_means_another_broker_or_cluster_is_sent_back_with_or_without_logins() -> Result<()>
 {
     let (open, locked) = (one_broker().start()?, Locked::start(one_broker())?);
-    let metadata = Connection::to(open.bootstrap())?.call(&MetadataRequest::default(), 12)?;
-    let (own, other) = (metadata.cluster_id, Some(StrBytes::from("other")));
     let (back, invalid) = (ErrorCode::RebootstrapRequired.code(), ErrorCode::InvalidRequest.code());
     for cluster in [&open, &locked.cluster] {
+        let health: Health = serde_json::from_str(&cluster.node(1).get("/health")?)?;
+        let (own, other) = (Some(StrBytes::from(health.cluster)), Some(StrBytes::from("other")));
         for (id, node, code) in
             [(&None, -1, 0), (&own, 1, 0), (&own, 2, back), (&other, 1, back), (&own, -1, invalid)]
         {
