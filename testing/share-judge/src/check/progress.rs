@@ -33,7 +33,8 @@ pub fn check(life: &Life, report: &mut Report) {
         let what = "it was never accepted, rejected, removed or out of attempts";
         report(Rule::NoLoss, Some(it.offset), what.into());
     }
-    match life.descriptions.iter().rfind(|it| it.span.from >= drained_at) {
+    // A lag is unknown while its leader changes, which may happen at any time.
+    match life.descriptions.iter().rfind(|it| it.span.from >= drained_at && it.lag.is_some()) {
         Some(Description { lag: Some(0), .. }) => {}
         last => report(
             Rule::Lag,
