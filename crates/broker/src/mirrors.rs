@@ -5,6 +5,7 @@
 //!
 //! Each call is answered exactly once. A cluster without a mirror does no work here.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -128,7 +129,11 @@ impl Mirrors {
                     None,
                     |groups: &mut Groups, context| {
                         let all = groups.holdings(context, is_copy).into_iter();
-                        all.map(|(group, copied, own)| (group, Holding { copied, own })).collect()
+                        let holding = |(group, copied, own): (String, _, _)| {
+                            let is_share_group = groups.share_topics(&group).is_some();
+                            (group, Holding { copied, own, is_share_group })
+                        };
+                        all.map(holding).collect()
                     },
                 );
                 Answer::Holdings(found.map_err(|it| it.code()))
@@ -278,11 +283,29 @@ fn copy_offsets(
     let shard = (coordinating_partition::<Groups>(view, &group)?.index, Intent::Write);
     gone.retain(|it| is_being_copied(view, *it));
     let offsets = offsets.into_iter().filter(|it| is_being_copied(view, it.partition));
-    let offsets = offsets.map(|CopiedOffset { partition, offset, metadata }| {
+    let (mut committed, mut starts) = (Vec::new(), BTreeMap::new());
+    for CopiedOffset { partition, offset, metadata } in offsets {
+        let Some(metadata) = metadata else {
+            starts.extend(view.serves_share_groups().then_some((partition, offset)));
+            continue;
+        };
         let offset = offset.to_wire();
-        (partition, Committed { offset, leader_epoch: None, metadata, at, retention: None })
-    });
+        committed.push((
+            partition,
+            Committed { offset, leader_epoch: None, metadata, at, retention: None },
+        ));
+    }
     coordinators.call(env, replicas, shard, None, |groups: &mut Groups, context| {
-        groups.copy_offsets(context, &group, offsets.collect(), gone, has_moved)
+        if groups.share_topics(&group).is_some() {
+            let gone = std::mem::take(&mut gone);
+            groups.copy_shares(
+                context,
+                &group,
+                std::mem::take(&mut starts),
+                if has_moved { &[] } else { &gone },
+            )?;
+        }
+        groups.copy_offsets(context, &group, committed, gone, has_moved)?;
+        if starts.is_empty() { Ok(()) } else { groups.copy_shares(context, &group, starts, &[]) }
     })?
 }

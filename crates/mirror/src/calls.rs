@@ -62,6 +62,7 @@ pub struct Holding {
     pub copied: Vec<(PartitionId, Option<Offset>)>,
     /// See [`crate::progress::Moved`].
     pub own: Vec<(PartitionId, Option<Offset>)>,
+    pub is_share_group: bool,
 }
 
 /// A partition that this broker leads.
@@ -113,5 +114,6 @@ pub struct LastBatch {
 pub struct CopiedOffset {
     pub partition: PartitionId,
     pub offset: Offset,
-    pub metadata: String,
+    /// `None` for a share group's start.
+    pub metadata: Option<String>,
 }

@@ -54,7 +54,7 @@ mod tests {
         let at = |(index, offset)| CopiedOffset {
             partition: id(index),
             offset: Offset::new(offset),
-            metadata: String::new(),
+            metadata: None,
         };
         let mut offsets = Vec::from([(0, 5), (1, 50), (2, 5)].map(at));
 

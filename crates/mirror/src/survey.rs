@@ -13,8 +13,8 @@ pub const READ_FOR_MIRROR: i8 = -1;
 
 /// Topics by name.
 pub type Catalog = BTreeMap<String, ListedTopic>;
-/// A group's offsets, each with its metadata, by topic and partition.
-pub type GroupOffsets = BTreeMap<String, BTreeMap<u32, (Offset, String)>>;
+/// A group's offsets, each with its metadata, by topic and partition. A share group's starts have none.
+pub type GroupOffsets = BTreeMap<String, BTreeMap<u32, (Offset, Option<String>)>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ListedTopic {
@@ -36,6 +36,10 @@ pub struct Survey {
     /// The groups that the mirror is to copy, and whose members could not work here.
     #[serde(default)]
     pub unserved_groups: BTreeMap<String, GroupKind>,
+    /// For each share group, how many records it has finished beyond its starts, if that is known. Only a survey for a
+    /// promotion asks.
+    #[serde(default)]
+    pub finished_early: BTreeMap<String, Option<u64>>,
     /// The groups with offsets in a transaction that is not over. Only a survey for a promotion asks for those.
     pub pending: BTreeSet<String>,
     /// Why the topics and their leaders may be out of date.
@@ -44,11 +48,13 @@ pub struct Survey {
     pub settings_problem: Option<String>,
 }
 
-/// The kinds of Kafka's groups that Hawser does not serve.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The kinds of groups that cannot go on here as they are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum GroupKind {
     Share,
+    /// A share group whose configs differ here, in this way.
+    OtherConfigs(String),
     Streams,
 }
 
@@ -62,12 +68,17 @@ impl GroupKind {
         }
     }
 
-    pub fn describe(self, group: &str) -> String {
+    pub fn describe(&self, group: &str) -> String {
         let group = hawser_model::text::escape_line(group);
         match self {
             Self::Share => format!(
-                "the share group {group} is left behind, with its state, since Hawser has no share groups; \
+                "the share group {group} is left behind, with its state, since this cluster serves none; \
                  `mirror promote` needs --leave-group for it"
+            ),
+            Self::OtherConfigs(how) => format!(
+                "the share group {group} brings only its starts, and {}; set its configs here, or give `mirror promote` \
+                 --leave-group for it",
+                hawser_model::text::escape_line(how)
             ),
             Self::Streams => format!(
                 "the Streams group {group} brings only its offsets, and its application must change to \

@@ -84,6 +84,7 @@ pub struct Home {
     tiering: Tiering,
     seal: Seal,
     has_logins: bool,
+    share_groups: bool,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<(Answer, Timestamp)>>>,
 }
@@ -95,7 +96,7 @@ impl Mirrors {
         status: Arc<StatusCollector>,
         helpers: Handle,
         tiering: Tiering,
-        (seal, has_logins): (Seal, bool),
+        (seal, has_logins, share_groups): (Seal, bool, bool),
     ) -> Arc<Self> {
         let (next_id, waiting, workers) = Default::default();
         let home = Arc::new(Home {
@@ -107,6 +108,7 @@ impl Mirrors {
             tiering,
             seal,
             has_logins,
+            share_groups,
             next_id,
             waiting,
         });
@@ -177,6 +179,10 @@ impl MirrorStatus for Mirrors {
 }
 
 impl Home {
+    fn serves_share_groups(&self, cluster: &Cluster) -> bool {
+        self.share_groups && cluster.feature_level() >= hawser_model::dynamic::share::SINCE
+    }
+
     fn call(&self, call: Call) -> Awaited {
         let (id, (asker, answer)) =
             (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());

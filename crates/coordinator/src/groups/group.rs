@@ -331,7 +331,7 @@ impl Group {
         let has_finished = stale.len() < slice;
         stale.into_iter().for_each(|key| self.erase_offset(scope, key));
         let cluster = scope.cluster;
-        self.share_states.erase(scope, |topic| cluster.was_deleted(topic));
+        self.share_states.erase(scope, |it| cluster.was_deleted(it.topic));
         scope.workload.spend(ITEM_WORK * self.offsets.count());
         if self.offsets.is_empty() && self.membership.is_vacated() {
             self.erase(scope);

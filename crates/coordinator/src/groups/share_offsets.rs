@@ -31,10 +31,12 @@ impl Groups {
         };
         let Some(share) = group.membership().share() else { return Ok(Vec::new()) };
         context.workload.admit_read(group.share_states().bytes() + group.work())?;
-        let topics = share.subscribed().keys().filter_map(|it| context.cluster.topic(*it));
-        let unread = topics.flat_map(|it| it.partitions()).map(|(partition, _)| {
-            let (snapshot, leader_epoch, activity) = Default::default();
-            ShareProgress { partition, snapshot, leader_epoch, activity }
+        let topics = share
+            .subscribed()
+            .iter()
+            .filter_map(|(id, count)| Some((context.cluster.topic(*id)?, *count)));
+        let unread = topics.flat_map(|(topic, count)| {
+            topic.partitions().map(move |it| ShareProgress::unread(it.0, count))
         });
         let all = unread.chain(group.share_states().progress(context.cluster));
         Ok(BTreeMap::from_iter(all.map(|it| (it.partition, it))).into_values().collect())
@@ -49,6 +51,17 @@ impl Groups {
     ) -> Result<(), ErrorCode> {
         check_group_id(id)?;
         self.with_group(context, id, |it, scope| it.reset_shares(scope, starts))
+    }
+
+    /// Stores the starts that a mirror has copied, and deletes those that are `gone` at its source.
+    pub fn copy_shares(
+        &mut self,
+        context: &mut Context,
+        id: &str,
+        starts: BTreeMap<PartitionId, Offset>,
+        gone: &[PartitionId],
+    ) -> Result<(), ErrorCode> {
+        self.with_group(context, id, |it, scope| it.copy_shares(scope, starts, gone))
     }
 
     /// Returns those of the topics that the group knew.

@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, LeaderEpoch, Offset, PartitionId, TopicId};
-use hawser_protocol::peer::share::{Activity, Beginning, StateEpoch, Sync, Verdict, Version};
+use hawser_model::{Instant, LeaderEpoch, Offset, PartitionId};
+use hawser_protocol::peer::share::{Activity, StateEpoch, Sync, Verdict, Version};
 use hawser_share::Snapshot;
 
 use super::key::Item;
@@ -38,12 +38,14 @@ struct Stored {
     version: Version,
     /// `None` until a leader has found the start.
     snapshot: Option<Snapshot>,
-    /// The partition is younger than the group's subscription.
-    is_added: bool,
+    /// The offset of the last reset.
+    reset_to: Offset,
+    /// The start that a mirror has last copied.
+    copied: Option<Offset>,
 }
 
 hawser_format::schema! {
-    struct Stored { 0 epoch: StateEpoch, 1 version: Version, 2 snapshot: Option<Snapshot>, 3 is_added: bool }
+    struct Stored { 0 epoch: StateEpoch, 1 version: Version, 2 snapshot: Option<Snapshot>, 4 reset_to: Offset, 5 copied: Option<Offset> }
 }
 
 /// One partition's state, for those who look at it.
@@ -54,6 +56,39 @@ pub struct ShareProgress {
     pub snapshot: Option<Snapshot>,
     pub leader_epoch: LeaderEpoch,
     pub activity: Activity,
+    reset_to: Offset,
+}
+
+impl ShareProgress {
+    /// For a partition that has no state yet. See [`first_snapshot`].
+    pub(super) fn unread(partition: PartitionId, subscribed: u32) -> Self {
+        let (leader_epoch, activity, reset_to) = Default::default();
+        Self {
+            partition,
+            snapshot: first_snapshot(partition, subscribed),
+            leader_epoch,
+            activity,
+            reset_to,
+        }
+    }
+
+    /// The first record that is unfinished or awaits its dead letter. So a copy of the group that starts there loses
+    /// neither.
+    pub fn start(&self) -> Option<Offset> {
+        let Snapshot { start, letters, .. } = self.snapshot.as_ref()?;
+        Some(
+            letters
+                .iter()
+                .map(|it| it.first)
+                .filter(|it| *it >= self.reset_to)
+                .fold(*start, Offset::min),
+        )
+    }
+}
+
+/// A partition that is younger than the group's subscription is read from its first record.
+fn first_snapshot(partition: PartitionId, subscribed: u32) -> Option<Snapshot> {
+    (partition.index >= subscribed).then(|| Snapshot::at(Offset::ZERO))
 }
 
 fn bytes_of(snapshot: Option<&Snapshot>) -> usize {
@@ -79,7 +114,19 @@ impl ShareStates {
                 snapshot: stored.snapshot.clone(),
                 leader_epoch,
                 activity,
+                reset_to: stored.reset_to,
             })
+        })
+    }
+
+    /// Each partition that has a start, with the last that a mirror has copied, and whether nothing has happened since.
+    pub fn copies(&self) -> impl Iterator<Item = (PartitionId, Option<Offset>, bool)> {
+        self.all.iter().filter_map(|(&partition, (Stored { snapshot, copied, .. }, _))| {
+            Some((
+                partition,
+                *copied,
+                copied.map(Snapshot::at).as_ref() == Some(snapshot.as_ref()?),
+            ))
         })
     }
 
@@ -106,8 +153,12 @@ impl ShareStates {
             let Some(count) = subscribed.filter(|_| exists && update.is_none()) else {
                 return Some(if update.is_some() { Verdict::Fenced } else { Verdict::Absent });
             };
-            let (epoch, is_added) = (scope.new_state_epoch(), partition.index >= count);
-            self.save(scope, partition, Stored { epoch, version, snapshot: None, is_added });
+            let (epoch, snapshot) = (scope.new_state_epoch(), first_snapshot(partition, count));
+            self.save(
+                scope,
+                partition,
+                Stored { epoch, version, snapshot, reset_to: Offset::ZERO, copied: None },
+            );
             return self.sync(scope, Sync { partition, version, update }, subscribed);
         };
         if version.leader_epoch < stored.version.leader_epoch
@@ -120,12 +171,7 @@ impl ShareStates {
         let is_later = std::mem::replace(&mut stored.version, version) < version;
         let Some(update) = update else {
             let stored = stored.clone();
-            let beginning = match stored.snapshot.clone() {
-                Some(snapshot) => Beginning::Snapshot(snapshot),
-                None if stored.is_added => Beginning::Earliest,
-                None => Beginning::Configured,
-            };
-            let verdict = Verdict::Loaded(stored.epoch, beginning);
+            let verdict = Verdict::Loaded(stored.epoch, stored.snapshot.clone());
             // The next coordinator must refuse the earlier versions too.
             if is_later {
                 self.save(scope, partition, stored);
@@ -141,17 +187,24 @@ impl ShareStates {
     }
 
     /// Forgets all that has become of the partition's records. Dead letters that wait are still written.
-    pub fn reset(&mut self, scope: &mut Scope, partition: PartitionId, start: Offset) {
+    pub fn reset(
+        &mut self,
+        scope: &mut Scope,
+        partition: PartitionId,
+        start: Offset,
+        is_copy: bool,
+    ) {
         let before = self.remove(partition);
         let version = before.as_ref().map(|it| it.version).unwrap_or_default();
+        let copied = if is_copy { Some(start) } else { before.as_ref().and_then(|it| it.copied) };
         let letters = before.and_then(|it| it.snapshot).unwrap_or_default().letters;
         let (epoch, snapshot) =
             (scope.new_state_epoch(), Some(Snapshot { letters, ..Snapshot::at(start) }));
-        self.save(scope, partition, Stored { epoch, version, snapshot, is_added: false });
+        self.save(scope, partition, Stored { epoch, version, snapshot, reset_to: start, copied });
     }
 
-    pub fn erase(&mut self, scope: &mut Scope, is_meant: impl Fn(TopicId) -> bool) {
-        for partition in Vec::from_iter(self.all.keys().copied().filter(|it| is_meant(it.topic))) {
+    pub fn erase(&mut self, scope: &mut Scope, is_meant: impl Fn(PartitionId) -> bool) {
+        for partition in Vec::from_iter(self.all.keys().copied().filter(|it| is_meant(*it))) {
             self.remove(partition);
             scope.erase(Item::ShareState(partition));
         }

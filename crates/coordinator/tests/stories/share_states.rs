@@ -2,7 +2,7 @@
 
 use hawser_coordinator::{Entry, Groups};
 use hawser_model::{LeaderEpoch, Offset, PartitionId};
-use hawser_protocol::peer::share::{Beginning, StateEpoch, Sync, Update, Verdict, Version};
+use hawser_protocol::peer::share::{StateEpoch, Sync, Update, Verdict, Version};
 use hawser_share::{Cause, Letters, Snapshot, Stretch};
 
 use crate::classic::GROUP;
@@ -30,7 +30,11 @@ impl Stage<Groups> {
             .map(|it| it.verdict)
     }
 
-    fn load(&mut self, partition: PartitionId, version: (u32, u64)) -> (StateEpoch, Beginning) {
+    fn load(
+        &mut self,
+        partition: PartitionId,
+        version: (u32, u64),
+    ) -> (StateEpoch, Option<Snapshot>) {
         match self.sync_share(partition, version, None) {
             Some(Verdict::Loaded(epoch, beginning)) => (epoch, beginning),
             other => panic!("{other:?}"),
@@ -49,7 +53,7 @@ impl Stage<Groups> {
 
     fn starts(&mut self) -> Vec<u64> {
         let all = self.act(|groups, context| groups.share_progress(context, GROUP)).unwrap();
-        all.into_iter().filter_map(|it| Some(it.snapshot?.start.get())).collect()
+        all.into_iter().filter_map(|it| Some(it.start()?.get())).collect()
     }
 }
 
@@ -92,9 +96,7 @@ fn no_late_update_undoes_a_later_one_and_a_deposed_leader_stays_fenced_under_the
             && stage.sync_share(scans, (1, 1), None).is_none()
     );
 
-    assert!(
-        matches!(stage.load(scans, (2, 1)), (_, Beginning::Snapshot(it)) if it.start.get() == 30)
-    );
+    assert!(matches!(stage.load(scans, (2, 1)), (_, Some(it)) if it.start.get() == 30));
     stage.fail_over();
     assert!(matches!(stage.store(scans, (1, 4), epoch, 40), Some(Verdict::Fenced)));
     assert_eq!(stage.starts(), [30]);
@@ -131,8 +133,8 @@ fn a_partition_that_is_added_to_a_subscribed_topic_starts_at_its_first_record() 
     let (mut stage, scans) = subscribed();
     stage.topic("scans", 3);
     stage.fail_over();
-    assert!(matches!(stage.load(at(scans.topic, 1), (1, 1)).1, Beginning::Configured));
-    assert!(matches!(stage.load(at(scans.topic, 2), (1, 2)).1, Beginning::Earliest));
+    assert_eq!(stage.load(at(scans.topic, 1), (1, 1)).1, None);
+    assert_eq!(stage.load(at(scans.topic, 2), (1, 2)).1, Some(Snapshot::at(Offset::ZERO)));
 }
 
 #[test]
@@ -155,4 +157,24 @@ fn a_state_takes_one_record_however_often_it_changes_and_none_once_its_group_is_
             .iter()
             .all(|it| matches!(it, Entry::Records(all) if all.iter().all(|it| it.value.is_none())))
     );
+}
+
+#[test]
+fn a_mirror_moves_and_deletes_only_the_starts_that_nobody_here_has_gone_on_from() {
+    let mut stage = stage_with(3);
+    let topic = stage.cluster.topic_named("scans").unwrap().id;
+    let [first, second, third] = [0, 1, 2].map(|it| at(topic, it));
+    let copy = |stage: &mut Stage<Groups>, starts: &[(PartitionId, u64)], gone: &[PartitionId]| {
+        let starts = starts.iter().map(|it| (it.0, Offset::new(it.1))).collect();
+        stage.act(|groups, context| groups.copy_shares(context, GROUP, starts, gone)).unwrap();
+        stage.starts()
+    };
+    assert_eq!(copy(&mut stage, &[(first, 5), (second, 5), (third, 5)], &[]), [5, 5, 5]);
+    let (epoch, _) = stage.load(first, (1, 1));
+    stage.store(first, (1, 2), epoch, 8);
+    stage.fail_over();
+    assert_eq!(copy(&mut stage, &[(first, 6), (second, 6)], &[]), [8, 6, 5]);
+    assert_eq!(copy(&mut stage, &[], &[first, third]), [8, 6]);
+    stage.report(&mut Worker::new("ann")).unwrap();
+    assert_eq!(copy(&mut stage, &[(second, 7), (third, 7)], &[]), [8, 6, 7]);
 }

@@ -30,6 +30,7 @@ const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 pub enum Resource {
     Topic = 2,
     Broker = 4,
+    Group = 32,
 }
 
 pub struct Connection {

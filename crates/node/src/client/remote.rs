@@ -8,6 +8,7 @@
 mod digests;
 mod groups;
 mod hidden;
+mod share_groups;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,8 @@ pub struct Remote {
     open: BTreeMap<String, Connection>,
     /// The address that last gave a listing.
     lister: Option<String>,
+    /// Whether share groups' starts count among the groups' offsets.
+    pub reads_share_groups: bool,
 }
 
 /// Kafka's cluster id. Hawser gives its cluster's name, which another may share, so the id of its metadata
@@ -78,7 +81,7 @@ impl Remote {
 
     pub fn new(bootstrap: Vec<String>, credentials: Credentials, cluster: String) -> Self {
         let (addresses, open, lister) = Default::default();
-        Self { bootstrap, credentials, cluster, addresses, open, lister }
+        Self { bootstrap, credentials, cluster, addresses, open, lister, reads_share_groups: true }
     }
 
     /// The cluster of the first address that answers.

@@ -34,16 +34,19 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         let (mut held, listed) = holdings(worker, cluster);
         held.retain(|group, _| selector.takes_group(group));
         *worker.moved.lock() = moved(cluster, &held);
-        held.retain(|_, Holding { copied, own }| {
+        held.retain(|_, Holding { copied, own, .. }| {
             // A member may be reading from a copied offset.
             copied.extend(own.iter().filter(|(_, left_at)| left_at.is_some()));
             !copied.is_empty()
         });
         source.doubt_listing();
+        source.reads_share_groups = worker.home.serves_share_groups(cluster);
         let (mut found, failure) =
             source.group_offsets(|it| is_own(it) && selector.takes_group(it))?;
         let unlisted = Vec::from_iter(held.keys().filter(|it| !found.contains_key(*it)).cloned());
-        let (named, other_failure) = source.named_group_offsets(&unlisted)?;
+        let (named, other_failure) = source.named_group_offsets(&unlisted, |it| {
+            held.get(it).is_some_and(|it| it.is_share_group)
+        })?;
         found.extend(named);
 
         let name_of = |id: &PartitionId| cluster.topic(id.topic).map(|it| it.name.as_str());

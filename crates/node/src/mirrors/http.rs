@@ -120,13 +120,14 @@ impl Mirrors {
             let mirror =
                 cluster.mirror(&name).with_context(|| format!("there is no mirror '{name}'"))?;
             let (mut source, selector) = reach(&mirrors.home, mirror)?;
+            source.reads_share_groups = mirrors.home.serves_share_groups(cluster);
             let takes_topic = |topic: &str, it: &_| selector.covers((cluster, &name), topic, it);
             let takes_group = |it: &str| selector.takes_group(it);
             let (catalog, doubt) = source.agreed_catalog(takes_topic)?;
             let sight = source.check_sight_of_groups(&mirror.selection.groups);
             let hidden = source.find_hidden_topics(&selector, &catalog);
             let blind_spots = blind_spots(&hidden, &sight);
-            let unserved = source.unserved_groups(takes_group);
+            let unserved = source.unserved_groups(cluster, takes_group);
             // Before the offsets, so that those include whatever has ceased to be pending.
             let pending = sight.and_then(|_| match is_full {
                 true => source.pending_groups(&catalog, takes_group),
@@ -134,6 +135,9 @@ impl Mirrors {
             });
             let mut survey =
                 Survey { doubt, blind_spots, ..source.survey(takes_topic, takes_group)? };
+            if is_full {
+                survey.finished_early = source.count_finished_early(&survey);
+            }
             let pending = pending.map(|it| survey.pending = it);
             match pending.and(unserved) {
                 Ok(unserved) => survey.unserved_groups = unserved,
@@ -177,6 +181,7 @@ impl Mirrors {
             Topic::check_name(&name).map_err(anyhow::Error::msg)?;
             let selector = Selector::new(&selection).map_err(anyhow::Error::msg)?;
             let mut remote = Remote::find(source.bootstrap.clone(), credentials(&source)?)?;
+            remote.reads_share_groups = mirrors.home.serves_share_groups(cluster);
             let own = cluster.metadata_log_id().map(|it| format!("/{it}"));
             ensure!(
                 own.is_none_or(|it| !remote.cluster().ends_with(&it)),
@@ -274,7 +279,7 @@ fn plan(
     let unseen =
         blind_spots(&hidden, &sight).into_iter().chain(hidden.err().map(|why| format!("{why:#}")));
     unseen.for_each(|it| remark(format!("this will hold up the promotion: {it}"), None));
-    let unserved = source.unserved_groups(|it| selector.takes_group(it));
+    let unserved = source.unserved_groups(cluster, |it| selector.takes_group(it));
     unserved.iter().flatten().for_each(|(name, kind)| remark(kind.describe(name), None));
     let failure = failure.or(sight.err()).or(unserved.err());
     failure.inspect(|why| remark(format!("some groups cannot be read: {why:#}"), None));

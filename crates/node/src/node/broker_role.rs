@@ -84,6 +84,7 @@ impl Node<'_> {
                     is_optional: self.config.security.node_secret_optional,
                 },
                 self.config.authenticates_clients(),
+                self.config.broker.share_groups,
             ),
         );
         status.look_up_with(

@@ -93,20 +93,12 @@ pub struct Synced {
 pub enum Verdict {
     /// The update is committed. No later leader had asked for the state when it came.
     Stored,
-    Loaded(StateEpoch, Beginning),
+    /// Without a snapshot, the group starts as its `share.auto.offset.reset` says.
+    Loaded(StateEpoch, Option<Snapshot>),
     /// The state has been reset or deleted, or a later leader has it.
     Fenced,
     /// There is no state: the group does not read this topic, or its coordinator is full.
     Absent,
-}
-
-#[derive(Clone, Debug)]
-pub enum Beginning {
-    Snapshot(Snapshot),
-    /// As the group's `share.auto.offset.reset` says.
-    Configured,
-    /// The partition is younger than the group's subscription, so none of its records is passed over.
-    Earliest,
 }
 
 hawser_format::schema! {
@@ -127,6 +119,5 @@ hawser_format::schema! {
     struct Update { 0 epoch: StateEpoch, 1 snapshot: Snapshot, 2 activity: Activity }
     struct Activity { 0 in_flight: u64, 1 obstacle: Option<Arc<str>> }
     struct Synced { 0 partition: PartitionId, 1 version: Version, 2 verdict: Verdict }
-    enum Verdict { 0 Stored, 1 Loaded(epoch: StateEpoch, beginning: Beginning), 2 Fenced, 3 Absent }
-    enum Beginning { 0 Snapshot(snapshot: Snapshot), 1 Configured, 2 Earliest }
+    enum Verdict { 0 Stored, 1 Loaded(epoch: StateEpoch, snapshot: Option<Snapshot>), 2 Fenced, 3 Absent }
 }

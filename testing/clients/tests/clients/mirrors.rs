@@ -38,7 +38,7 @@ const KEYS: usize = 20;
 const COMPACTED: [(&str, &str); 3] =
     [("cleanup.policy", "compact"), ("segment.ms", "100"), ("min.cleanable.dirty.ratio", "0")];
 
-fn mirror(cluster: &Subject, words: &str) -> Result<String> {
+pub fn mirror(cluster: &Subject, words: &str) -> Result<String> {
     run(Command::new(binary()?)
         .arg("mirror")
         .args(words.split(' '))

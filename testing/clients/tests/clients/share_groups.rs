@@ -1,6 +1,7 @@
 //! Share groups: stock clients through failures, Kafka's tools, and Kafka's answers at the wire.
 
 mod answers;
+mod mirrors;
 mod tools;
 mod workers;
 

@@ -118,15 +118,16 @@ impl Description {
                         .with_partition_index(index)
                         .with_start_offset(-1);
                     row.error_code = code_of(&allowed);
-                    if let Some(ShareProgress {
-                        partition,
-                        snapshot: Some(snapshot),
-                        leader_epoch,
-                        ..
-                    }) = progress
+                    if let Some(progress) = progress
+                        && let (
+                            Some(start),
+                            ShareProgress {
+                                partition, snapshot: Some(snapshot), leader_epoch, ..
+                            },
+                        ) = (progress.start(), progress)
                     {
                         (row.start_offset, row.leader_epoch) =
-                            (snapshot.start.to_wire(), leader_epoch.to_wire());
+                            (start.to_wire(), leader_epoch.to_wire());
                         if version >= LAG_VERSION && shares.bounds.ask(cx, it.lags.len(), partition)
                         {
                             it.lags.push(([place, topics.len(), rows.len()], snapshot));

@@ -10,14 +10,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_coordinator::Name;
-use hawser_model::dynamic::share::{Reset, ShareConfig};
+use hawser_model::dynamic::share::ShareConfig;
 use hawser_model::{Instant, Offset};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::share_fetch::Failure;
-use hawser_protocol::peer::share::{
-    Activity, Beginning, StateEpoch, Sync, Update, Verdict, Version,
-};
+use hawser_protocol::peer::share::{Activity, StateEpoch, Sync, Update, Verdict, Version};
 use hawser_share::{Acknowledgements, Acquired, Claim, Delivery, Holder, Refusal, Rules, Snapshot};
 
 use super::call::{Wish, failure};
@@ -283,14 +281,13 @@ impl Queue {
     pub fn take_verdict(&mut self, cx: &mut Context, serial: u64, verdict: Verdict) -> bool {
         let now = cx.view.now();
         match (&self.phase, verdict) {
-            (Phase::Loading, Verdict::Loaded(epoch, beginning)) => {
-                self.phase = match beginning {
-                    Beginning::Snapshot(snapshot) => {
+            (Phase::Loading, Verdict::Loaded(epoch, snapshot)) => {
+                self.phase = match snapshot {
+                    Some(snapshot) => {
                         self.post = Post::with_stored(snapshot.waiting_letters());
                         Phase::Serving(epoch, Delivery::restore(&snapshot))
                     }
-                    Beginning::Earliest => Phase::Starting(epoch, Start::new(cx, Reset::Earliest)),
-                    Beginning::Configured => Phase::Starting(
+                    None => Phase::Starting(
                         epoch,
                         Start::new(cx, cx.view.share_config(&self.group).reset),
                     ),

@@ -48,22 +48,61 @@ impl Group {
         scope: &mut Scope,
         starts: &BTreeMap<PartitionId, Offset>,
     ) -> Result<(), ErrorCode> {
-        let bytes: usize =
-            starts.keys().map(|it| self.share_states.charge_for(*it, None).bytes).sum();
-        self.admit_work(scope, starts.len() * scope.group.len() + bytes)?;
-        if !self.fits_budget(
-            scope,
-            Charge { bytes: bytes + starts.len() * scope.group.len(), is_new: true },
-        ) {
-            return Err(ErrorCode::InvalidCommitOffsetSize);
-        }
-        let topics = BTreeSet::from_iter(starts.keys().map(|it| it.topic));
-        self.make_share(scope)?.change_topics(scope, &Vec::from_iter(topics), &[])?;
-        starts
-            .iter()
-            .for_each(|(partition, start)| self.share_states.reset(scope, *partition, *start));
+        self.make_room_for(scope, starts)?;
+        let topics = Vec::from_iter(BTreeSet::from_iter(starts.keys().map(|it| it.topic)));
+        self.make_share(scope)?.change_topics(scope, &topics, &[])?;
+        starts.iter().for_each(|(id, start)| self.share_states.reset(scope, *id, *start, false));
         self.owner.adopt(scope);
         Ok(())
+    }
+
+    /// Each partition that has a start, with the last that a mirror has copied, and whether it is still the mirror's.
+    pub fn share_copies(&self) -> impl Iterator<Item = (PartitionId, Option<Offset>, bool)> {
+        let is_empty = self.membership.count() == 0;
+        self.share_states
+            .copies()
+            .map(move |(id, copied, is_unchanged)| (id, copied, is_unchanged && is_empty))
+    }
+
+    /// A mirror replaces and deletes only the starts that are still its own.
+    pub fn copy_shares(
+        &mut self,
+        scope: &mut Scope,
+        mut starts: BTreeMap<PartitionId, Offset>,
+        gone: &[PartitionId],
+    ) -> Result<(), ErrorCode> {
+        let known = BTreeMap::from_iter(
+            self.share_copies().map(|(id, copied, is_mirrors)| (id, copied.filter(|_| is_mirrors))),
+        );
+        starts.retain(|id, start| known.get(id).is_none_or(|it| it.is_some_and(|it| it != *start)));
+        self.make_room_for(scope, &starts)?;
+        let gone = BTreeSet::from_iter(
+            gone.iter().filter(|it| known.get(it).is_some_and(Option::is_some)),
+        );
+        self.share_states.erase(scope, |it| gone.contains(&it));
+        if !starts.is_empty() {
+            let group = self.make_share(scope)?;
+            let topics =
+                starts.keys().map(|it| it.topic).filter(|it| !group.subscribed().contains_key(it));
+            if let topics @ [_, ..] = &Vec::from_iter(topics)[..] {
+                group.change_topics(scope, topics, &[])?;
+            }
+        }
+        starts.into_iter().for_each(|(id, start)| self.share_states.reset(scope, id, start, true));
+        Ok(())
+    }
+
+    fn make_room_for(
+        &self,
+        scope: &mut Scope,
+        starts: &BTreeMap<PartitionId, Offset>,
+    ) -> Result<(), ErrorCode> {
+        let bytes: usize =
+            starts.keys().map(|it| self.share_states.charge_for(*it, None).bytes).sum();
+        let written = bytes + starts.len() * scope.group.len();
+        self.admit_work(scope, written)?;
+        let fits = self.fits_budget(scope, Charge { bytes: written, is_new: bytes > 0 });
+        fits.then_some(()).ok_or(ErrorCode::InvalidCommitOffsetSize)
     }
 
     /// Returns those of the topics that the group knew.
@@ -76,7 +115,7 @@ impl Group {
         let group = self.membership.share_mut().ok_or(ErrorCode::GroupIdNotFound)?;
         topics.retain(|it| group.subscribed().contains_key(it));
         group.change_topics(scope, &[], &Vec::from_iter(topics.iter().copied()))?;
-        self.share_states.erase(scope, |it| topics.contains(&it));
+        self.share_states.erase(scope, |it| topics.contains(&it.topic));
         Ok(topics)
     }
 }

@@ -61,6 +61,8 @@ struct Promotion {
     groups_moved: Vec<String>,
     /// See [`Survey::unserved_groups`].
     groups_left: Vec<String>,
+    /// See [`Survey::finished_early`]. They are delivered again.
+    share_repeats: BTreeMap<String, Option<u64>>,
 }
 
 #[derive(Serialize)]
@@ -129,7 +131,13 @@ pub fn when_caught_up(
     let (missing, groups_moved) =
         (look_back(target, name, &forks, Some(&look.source)), look.progress.groups_moved);
     let groups_left = look.source.unserved_groups.into_keys().collect();
-    print_unforced(target, name, &Promotion { missing, groups_moved, groups_left, ..promoted })
+    let mut share_repeats = look.source.finished_early;
+    share_repeats.retain(|it, _| !groups_moved.contains(it));
+    print_unforced(
+        target,
+        name,
+        &Promotion { missing, groups_moved, groups_left, share_repeats, ..promoted },
+    )
 }
 
 fn print_unforced(target: &Target, name: &str, promotion: &Promotion) -> Result<ExitCode> {
@@ -256,7 +264,10 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
         ..CutOver::default()
     };
     let promoted = promote(target, name, &reports, &copy, cut_over)?;
-    Ok(print(target, name, &Promotion { missing, aborted, ..promoted }))
+    let share_groups =
+        copy.groups.iter().filter(|it| it.1.values().flatten().any(|it| it.1.1.is_none()));
+    let share_repeats = share_groups.map(|(name, _)| (name.clone(), None)).collect();
+    Ok(print(target, name, &Promotion { missing, aborted, share_repeats, ..promoted }))
 }
 
 fn promote(
@@ -414,7 +425,7 @@ fn await_brokers(target: &Target, name: &str) {
 
 fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
     await_brokers(target, name);
-    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans, surplus_acls, groups_moved, groups_left }| {
+    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans, surplus_acls, groups_moved, groups_left, share_repeats }| {
         let mut lines = vec![format!("The mirror '{name}' is promoted.")];
         lines.extend((!topics.is_empty()).then(|| format!("These topics take writes now: {}", some_of(topics))));
         for (fate, bans) in [("are undone here", lifted_bans), ("hold here too", kept_bans)] {
@@ -431,6 +442,11 @@ fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
         if !groups_left.is_empty() {
             let groups = hawser_model::text::escape_line(&some_of(groups_left)).to_string();
             lines.push(format!("\nThese share or Streams groups do not go on here as they are: {groups}"));
+        }
+        if !share_repeats.is_empty() {
+            let row = |(group, count): (&String, &Option<u64>)| [hawser_model::text::escape_line(group).to_string(), count.map_or("unknown".into(), |it| it.to_string())];
+            lines.push("\nThese share groups go on from their starts, and are given again what they had finished beyond those.".to_owned());
+            lines.push(show::table(["SHARE GROUP", "REPEATS AT MOST"], share_repeats.iter().map(row)));
         }
         if !missing.is_empty() {
             lines.push("\nThis may be missing here:".to_owned());

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use hawser_mirror::samples::Samples;
 use hawser_mirror::survey::{Catalog, GroupKind, GroupOffsets};
-use hawser_model::metadata::{Operation, Topic};
+use hawser_model::metadata::{Cluster, Operation, Topic};
 use hawser_model::{NodeId, Offset};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::find_coordinator_response::Coordinator;
@@ -29,7 +29,7 @@ const OFFSET_FETCH_VERSION: i16 = 8;
 const FIND_COORDINATOR_VERSION: i16 = 4;
 const DESCRIBE_CLUSTER_VERSION: i16 = 0;
 /// How many groups one request asks about, and how many partitions it names.
-const GROUPS_AT_ONCE: usize = 200;
+pub(super) const GROUPS_AT_ONCE: usize = 200;
 const PARTITIONS_AT_ONCE: usize = 10_000;
 
 /// The offsets of as many groups as could be asked, and the first reason why some could not.
@@ -43,16 +43,22 @@ impl Remote {
             failure = Some(anyhow::anyhow!("a partition of {} has no leader", Topic::GROUPS));
         }
         for broker in Vec::from_iter(self.addresses().keys().copied()) {
-            let outcome = self.groups_of(broker, &takes_group).and_then(|(names, whole)| {
-                whole.and(self.add_offsets(broker, &names, &mut groups))
-            });
+            let outcome =
+                self.groups_of(broker, &takes_group).and_then(|(names, shares, whole)| {
+                    let starts = self.add_starts(broker, &shares, &mut groups);
+                    whole.and(self.add_offsets(broker, &names, &mut groups)).and(starts)
+                });
             failure = failure.or(outcome.with_context(|| format!("broker {broker}")).err());
         }
         Ok((groups, failure))
     }
 
     /// A group that does not exist is found too, without offsets.
-    pub fn named_group_offsets(&mut self, names: &[String]) -> Result<Found> {
+    pub fn named_group_offsets(
+        &mut self,
+        names: &[String],
+        is_share_group: impl Fn(&str) -> bool,
+    ) -> Result<Found> {
         let ((mut groups, mut failure), mut by_broker) =
             (Found::default(), BTreeMap::<_, Vec<_>>::new());
         for it in self.coordinators(names)? {
@@ -66,6 +72,9 @@ impl Remote {
             }
         }
         for (broker, names) in by_broker {
+            let (shares, names): (Vec<_>, Vec<_>) =
+                names.into_iter().partition(|it| is_share_group(it));
+            failure = failure.or(self.add_starts(broker, &shares, &mut groups).err());
             failure = failure.or(self.add_offsets(broker, &names, &mut groups).err());
         }
         Ok((groups, failure))
@@ -117,7 +126,7 @@ impl Remote {
             .flat_map(|(name, it)| (0..).take(it.leaders.len()).map(move |index| (name, index)));
         let (all, mut pending) = (Vec::from_iter(all), BTreeSet::new());
         for broker in Vec::from_iter(self.addresses().keys().copied()) {
-            let (names, whole) = self.groups_of(broker, &takes_group)?;
+            let (names, _, whole) = self.groups_of(broker, &takes_group)?;
             whole?;
             for partitions in all.chunks(PARTITIONS_AT_ONCE) {
                 let topics = Vec::from_iter(partitions.chunk_by(|a, b| a.0 == b.0).map(|it| {
@@ -144,9 +153,10 @@ impl Remote {
         Ok(pending)
     }
 
-    /// Those of the kinds that Hawser does not serve.
+    /// Those that could not go on in this cluster as they are.
     pub fn unserved_groups(
         &mut self,
+        cluster: &Cluster,
         takes_group: impl Fn(&str) -> bool,
     ) -> Result<BTreeMap<String, GroupKind>> {
         let mut found = BTreeMap::new();
@@ -158,28 +168,36 @@ impl Remote {
                 Some((it.group_id.to_string(), GroupKind::of(&it.protocol_type)?))
             }));
         }
+        let are_served = self.reads_share_groups;
+        for (group, _) in
+            Vec::from_iter(found.extract_if(.., |_, it| are_served && *it == GroupKind::Share))
+        {
+            let difference = self.compare_configs(&group, cluster.configs().of(Some(&group)))?;
+            found.extend(difference.map(|it| (group, GroupKind::OtherConfigs(it))));
+        }
         Ok(found)
     }
 
-    /// The broker's groups, and whether those are all.
+    /// The broker's groups that commit offsets, its share groups, and whether those are all.
     fn groups_of(
         &mut self,
         broker: NodeId,
         takes_group: impl Fn(&str) -> bool,
-    ) -> Result<(Vec<GroupId>, Result<()>)> {
+    ) -> Result<(Vec<GroupId>, Vec<GroupId>, Result<()>)> {
         let listed = self.call(broker, &ListGroupsRequest::default(), LIST_GROUPS_VERSION)?;
-        // A share group has no offsets of this kind.
-        let groups = listed
-            .groups
-            .into_iter()
-            .filter(|it| GroupKind::of(&it.protocol_type) != Some(GroupKind::Share));
-        Ok((
-            groups.map(|it| it.group_id).filter(|it| takes_group(it)).collect(),
-            check(listed.error_code),
-        ))
+        let (mut groups, mut shares) = (Vec::new(), Vec::new());
+        for it in listed.groups.into_iter().filter(|it| takes_group(&it.group_id)) {
+            match GroupKind::of(&it.protocol_type) {
+                Some(GroupKind::Share) => {
+                    shares.extend(self.reads_share_groups.then_some(it.group_id))
+                }
+                _ => groups.push(it.group_id),
+            }
+        }
+        Ok((groups, shares, check(listed.error_code)))
     }
 
-    fn coordinators(&mut self, groups: &[String]) -> Result<Vec<Coordinator>> {
+    pub(super) fn coordinators(&mut self, groups: &[String]) -> Result<Vec<Coordinator>> {
         let mut found = Vec::new();
         for names in groups.chunks(GROUPS_AT_ONCE) {
             let keys = names.iter().map(|it| it.clone().into()).collect();
@@ -210,7 +228,7 @@ impl Remote {
                         let metadata = it.metadata.as_deref().unwrap_or_default().to_owned();
                         Some((
                             it.partition_index.try_into().ok()?,
-                            (Offset::from_wire(it.committed_offset)?, metadata),
+                            (Offset::from_wire(it.committed_offset)?, Some(metadata)),
                         ))
                     });
                     (topic.name.to_string(), BTreeMap::from_iter(rows))

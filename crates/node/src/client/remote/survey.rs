@@ -22,7 +22,7 @@ use hawser_protocol::kafka::messages::{
 use super::Remote;
 use crate::client::{Resource, all_acls, check};
 
-const DESCRIBE_CONFIGS_VERSION: i16 = 4;
+pub(super) const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 pub(super) const DESCRIBE_ACLS_VERSION: i16 = 2;
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;

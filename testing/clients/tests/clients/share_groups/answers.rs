@@ -17,15 +17,15 @@ use hawser_protocol::kafka::messages::{MetadataRequest, ShareGroupHeartbeatReque
 use super::{GROUP_RESOURCE, configure};
 use crate::requests::{batch, produce};
 
-const GROUP: &str = "depot";
-const ACCEPT: i8 = 1;
+pub const GROUP: &str = "depot";
+pub const ACCEPT: i8 = 1;
 const RELEASE: i8 = 2;
 const REJECT: i8 = 3;
 const RENEW: i8 = 4;
 
 type Range = (i64, i64, &'static [i8]);
 
-struct Member {
+pub struct Member {
     connection: Connection,
     /// Its next request, but for the acknowledgements.
     fetch: ShareFetchRequest,
@@ -36,7 +36,7 @@ fn named(code: i16) -> String {
 }
 
 impl Member {
-    fn new(admin: &Admin, id: &str) -> Result<Self> {
+    pub fn new(admin: &Admin, id: &str) -> Result<Self> {
         let mut connection = admin.connect(1)?;
         let topics = connection.call(12, &MetadataRequest::default().with_topics(None))?.topics;
         let topic = topics.iter().find(|it| it.name == Some(name("jobs"))).context("no topic")?;
@@ -79,7 +79,7 @@ impl Member {
         Ok(said)
     }
 
-    fn acquire(&mut self) -> Result<String> {
+    pub fn acquire(&mut self) -> Result<String> {
         retry(|| {
             self.fetch_with(|_| {})
                 .and_then(|it| it.contains('#').then_some(it).context("nothing came"))
@@ -111,13 +111,13 @@ impl Member {
         Ok(Vec::from_iter([response.error_code].into_iter().chain(rows).map(named)).join(", "))
     }
 
-    fn acknowledge(&mut self, ranges: &[Range]) -> Result<String> {
+    pub fn acknowledge(&mut self, ranges: &[Range]) -> Result<String> {
         self.acknowledge_with(ranges, |_| {})
     }
 }
 
 /// Returns whether the member has been assigned a partition.
-fn beat(admin: &Admin, epoch: i32) -> Result<bool> {
+pub fn beat(admin: &Admin, epoch: i32) -> Result<bool> {
     let request = ShareGroupHeartbeatRequest::default()
         .with_group_id(name(GROUP))
         .with_member_id(name("ann"));

@@ -25,7 +25,7 @@ fn stranded() -> (Sim, PartitionId, Worker) {
     ann.take(&mut sim, 1);
     ann.say(&mut sim, REJECT, [0]).unwrap();
     ann.drain(&mut sim);
-    assert_eq!(progress(&mut sim, jobs), (3, 1));
+    assert_eq!(progress(&mut sim, jobs), (0, 1));
     (sim, jobs, ann)
 }
 
