@@ -111,9 +111,12 @@ fn append(
     } else if !can_commit(replicas, leading) {
         return Err(ErrorCode::NotEnoughReplicas);
     }
-    let mut batch =
-        Submitted::check(batch, &mut Allowance::of(0)).or(Err(ErrorCode::CorruptMessage))?;
-    named.check_batch(&batch)?;
+    let mut allowance = Allowance::for_request(batch.len());
+    let mut batch = Submitted::check(batch, &mut allowance).or(Err(ErrorCode::CorruptMessage))?;
+    // The sender has judged its size.
+    if topic.settings.cleanup.compact && !batch.keyless.is_empty() {
+        return Err(ErrorCode::InvalidRecord);
+    }
     if topic.settings.timestamps == TimestampKind::LogAppendTime {
         batch = batch.with_log_append_time(now.wall);
     }

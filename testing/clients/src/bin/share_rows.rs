@@ -66,6 +66,7 @@ fn main() -> Result<()> {
                 run(&mut cluster, row, &format!("group-{number}"), records)?
             );
         }
+        cluster.finish()?;
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use hawser_model::dynamic::share::ShareConfig;
 use hawser_model::metadata::Topic;
 use hawser_model::{Instant, Offset, PartitionId};
-use hawser_protocol::batch::{Batch, Builder, RecordHeader, Records, up_to_bytes};
+use hawser_protocol::batch::{Batch, Builder, RecordHeader, Records, Submitted, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::control::AskId;
 use hawser_protocol::peer::share::Request;
@@ -33,6 +33,8 @@ const FRAMING_BYTES: usize = 160;
 /// Longer than their leader waits for their commit, so that only a lost message doubles letters.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Each try at a record that is too large may decompress and compress it.
+const OVERSIZE_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Post {
@@ -154,7 +156,12 @@ impl Post {
         let origin = [named.topic.name.as_str(), &home.partition.index.to_string(), group];
         let builder = compose(cx, topic, origin, letters, &batches);
         let (count, mut batch) = (builder.count().into(), Vec::new());
-        builder.finish().write(&mut batch);
+        let original = batches.iter().find(|it| (it.header.base..it.header.end()).contains(&first));
+        let Some(letters) = pack(builder, original, topic.settings.max_batch_bytes as usize) else {
+            self.stage = Stage::Paused(now + OVERSIZE_PAUSE);
+            return self.hinder(group, name, "a record is larger than its max.message.bytes");
+        };
+        letters.write(&mut batch);
         let id = AskId { boot: cx.view.config.boot, serial };
         cx.out().send(leader, Request::Letters { id, partition, batch: batch.into() }.into());
         self.stage = Stage::Sent { serial, count, until: now + ANSWER_TIMEOUT };
@@ -183,7 +190,6 @@ impl Post {
             return self.forget(delivery, count);
         };
         let why = match error {
-            ErrorCode::MessageTooLarge => "a letter is larger than its max.message.bytes".into(),
             ErrorCode::InvalidRecord => "it is compacted, and a letter has no key".into(),
             ErrorCode::PolicyViolation => "it is a mirror's copy".into(),
             error => format!("its leader answers {error}"),
@@ -215,6 +221,15 @@ impl Post {
             _ => None,
         }
     }
+}
+
+/// A letter may exceed the limit if the batch with its record does not. Otherwise its headers could keep the copy of
+/// a record out of a topic that is like the record's own.
+fn pack(builder: Builder, original: Option<&Batch>, most_bytes: usize) -> Option<Submitted> {
+    let is_large = builder.bytes() + FRAMING_BYTES > most_bytes;
+    let Some(original) = original.filter(|_| is_large) else { return Some(builder.finish()) };
+    let letter = builder.compression(original.compression().ok()?).finish();
+    (letter.size().min(original.size()) <= most_bytes).then_some(letter)
 }
 
 /// As many of the letters as fit a batch, and at least one. A record that is not among the `batches` is not copied.

@@ -45,12 +45,13 @@ fn a_letter_waits_through_a_blackout_and_is_written_though_no_member_is_left() {
 fn a_letter_waits_until_its_topic_takes_it_and_outlasts_a_reset() {
     let (mut sim, jobs, _) = stranded();
     reset(&mut sim, jobs, 3);
-    let letters = create_topic(&mut sim, &[("max.message.bytes", "100")]);
+    let letters = create_topic(&mut sim, &[("max.message.bytes", "50")]);
     sim.run_for(seconds(5));
     assert_eq!((sim.consume(letters).len(), progress(&mut sim, jobs)), (0, (3, 1)));
     configure(&mut sim, A, letters, ENABLE, "false");
-    configure(&mut sim, A, letters, "max.message.bytes", "1000");
-    sim.run_for(seconds(5));
+    // That is enough for the record, though not for its letter.
+    configure(&mut sim, A, letters, "max.message.bytes", "100");
+    sim.run_for(seconds(6));
     assert_eq!(sim.consume(letters).len(), 0);
     configure(&mut sim, A, letters, ENABLE, "true");
     sim.run_for(seconds(1));
