@@ -20,13 +20,20 @@ use hawser_mirror::survey::{Catalog, ListedTopic, catalog_of};
 use hawser_model::NodeId;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::client::Call;
+use hawser_protocol::kafka::messages::find_coordinator_response::Coordinator;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
-use hawser_protocol::kafka::messages::{ApiKey, ApiVersionsRequest, MetadataRequest};
+use hawser_protocol::kafka::messages::{
+    ApiKey, ApiVersionsRequest, FindCoordinatorRequest, MetadataRequest,
+};
 
 use super::{Connection, Credentials, Resource, address_of};
 use crate::threads;
 
 const METADATA_VERSION: i16 = 12;
+const DESCRIBE_CONFIGS_VERSION: i16 = 4;
+const FIND_COORDINATOR_VERSION: i16 = 4;
+/// How many groups one request asks about.
+const GROUPS_AT_ONCE: usize = 200;
 const HEAD_START: Duration = Duration::from_millis(200);
 
 pub struct Remote {
@@ -96,6 +103,16 @@ impl Remote {
 
     pub fn addresses(&self) -> &BTreeMap<NodeId, String> {
         &self.addresses
+    }
+
+    fn coordinators(&mut self, groups: &[String]) -> Result<Vec<Coordinator>> {
+        let mut found = Vec::new();
+        for names in groups.chunks(GROUPS_AT_ONCE) {
+            let keys = names.iter().map(|it| it.clone().into()).collect();
+            let request = FindCoordinatorRequest::default().with_coordinator_keys(keys);
+            found.extend(self.call_any(&request, FIND_COORDINATOR_VERSION)?.coordinators);
+        }
+        Ok(found)
     }
 
     /// Lists the named topics, or all, and learns the brokers' addresses.

@@ -11,25 +11,21 @@ use hawser_mirror::survey::{Catalog, GroupKind, GroupOffsets};
 use hawser_model::metadata::{Cluster, Operation, Topic};
 use hawser_model::{NodeId, Offset};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::messages::find_coordinator_response::Coordinator;
 use hawser_protocol::kafka::messages::offset_fetch_request::{
     OffsetFetchRequestGroup, OffsetFetchRequestTopics,
 };
 use hawser_protocol::kafka::messages::offset_fetch_response::OffsetFetchResponseGroup;
 use hawser_protocol::kafka::messages::{
-    DescribeClusterRequest, FindCoordinatorRequest, GroupId, ListGroupsRequest, OffsetFetchRequest,
-    TopicName,
+    DescribeClusterRequest, GroupId, ListGroupsRequest, OffsetFetchRequest, TopicName,
 };
 
-use super::{METADATA_VERSION, Remote, metadata_request};
+use super::{GROUPS_AT_ONCE, METADATA_VERSION, Remote, metadata_request};
 use crate::client::check;
 
 const LIST_GROUPS_VERSION: i16 = 4;
 const OFFSET_FETCH_VERSION: i16 = 8;
-const FIND_COORDINATOR_VERSION: i16 = 4;
 const DESCRIBE_CLUSTER_VERSION: i16 = 0;
-/// How many groups one request asks about, and how many partitions it names.
-pub(super) const GROUPS_AT_ONCE: usize = 200;
+/// How many partitions one request names.
 const PARTITIONS_AT_ONCE: usize = 10_000;
 
 /// The offsets of as many groups as could be asked, and the first reason why some could not.
@@ -195,16 +191,6 @@ impl Remote {
             }
         }
         Ok((groups, shares, check(listed.error_code)))
-    }
-
-    pub(super) fn coordinators(&mut self, groups: &[String]) -> Result<Vec<Coordinator>> {
-        let mut found = Vec::new();
-        for names in groups.chunks(GROUPS_AT_ONCE) {
-            let keys = names.iter().map(|it| it.clone().into()).collect();
-            let request = FindCoordinatorRequest::default().with_coordinator_keys(keys);
-            found.extend(self.call_any(&request, FIND_COORDINATOR_VERSION)?.coordinators);
-        }
-        Ok(found)
     }
 
     /// Adds only the groups whose offsets are all there.

@@ -14,9 +14,7 @@ use hawser_protocol::kafka::messages::{
     DescribeConfigsRequest, DescribeShareGroupOffsetsRequest, GroupId,
 };
 
-use super::Remote;
-use super::groups::GROUPS_AT_ONCE;
-use super::survey::DESCRIBE_CONFIGS_VERSION;
+use super::{DESCRIBE_CONFIGS_VERSION, GROUPS_AT_ONCE, Remote};
 use crate::client::{Resource, check};
 
 /// Kafka 4.1 has the first, and 4.2 the second.

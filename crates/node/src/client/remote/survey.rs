@@ -19,10 +19,9 @@ use hawser_protocol::kafka::messages::{
     BrokerId, DescribeConfigsRequest, ListOffsetsRequest, TopicName,
 };
 
-use super::Remote;
+use super::{DESCRIBE_CONFIGS_VERSION, Remote};
 use crate::client::{Resource, all_acls, check};
 
-pub(super) const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 pub(super) const DESCRIBE_ACLS_VERSION: i16 = 2;
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
