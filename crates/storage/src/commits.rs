@@ -414,13 +414,16 @@ impl Commits {
                 let (bytes, batches) = (job.layout.end - job.head.byte, batches.count());
                 pacer.note_commit(began_at, took, bytes, batches);
                 let background_bytes = pacer.background_bytes();
-                self.cadence.note_commit(Commit {
+                let is_wider = self.cadence.note_commit(Commit {
                     began_at,
                     took,
                     bytes,
                     batches,
                     background_bytes,
                 });
+                if is_wider {
+                    pacer.note_wider_spacing();
+                }
                 self.brake.note_commit(began_at, bytes, &catalog.options);
                 self.ample_bytes = ((bytes as f64 * LONG_GROUP_COMMIT.div_duration_f64(took))
                     as u64)

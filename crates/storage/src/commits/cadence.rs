@@ -10,6 +10,7 @@
 //! Commits are never further apart than [`LONGEST`]. A device that is evenly slow is not spaced, and
 //! nor is a lone writer, since waiting gathers nothing. Spacing that does not end the stalls is dropped
 //! after a [`TRIAL`], and any other is gone within ten seconds, unless the same limit is met again and again.
+//! While background work is busy, the [pacer](crate::pacer) tries the limits, so spacing is neither judged nor shrunk.
 
 use std::mem::{replace, take};
 use std::time::Duration;
@@ -36,6 +37,10 @@ const SHRINKING: f64 = 0.92;
 const SHORTEST: Duration = Duration::from_micros(250);
 /// Group commits of this size are not spaced further, since their bytes outweigh their operations.
 const AMPLE_COMMIT_BYTES: f64 = 400e3;
+/// Background work counts so many times its bytes in the blame for a stall, since the pacer answers those too.
+const BACKGROUND_BLAME: u64 = 3;
+/// It is busy if it has moved this much in an interval.
+const BUSY_BYTES: u64 = 2_000_000;
 
 #[derive(Default)]
 pub struct Cadence {
@@ -69,8 +74,8 @@ pub struct Commit {
 #[derive(Default)]
 struct Seen {
     commits: u32,
-    /// Theirs, and those of background work.
     bytes: u64,
+    background_bytes: u64,
     time: Duration,
     quickest: Option<Duration>,
     longest: Duration,
@@ -95,17 +100,20 @@ struct Limit {
 }
 
 impl Cadence {
-    /// A commit that had no clients' batches, or took no time, kept nobody waiting.
-    pub fn note_commit(&mut self, commit: Commit) {
+    /// A commit that had no clients' batches, or took no time, kept nobody waiting. Returns whether the spacing
+    /// has been widened.
+    pub fn note_commit(&mut self, commit: Commit) -> bool {
         let Commit { began_at, took, bytes, batches, background_bytes } = commit;
         if batches == 0 || took.is_zero() {
-            return;
+            return false;
         }
+        let least_before = self.least;
         let (last_at, last_took) = replace(&mut self.last, (began_at, took));
         let seen = &mut self.seen;
         seen.commits += 1;
-        seen.bytes +=
-            bytes + background_bytes - replace(&mut self.background_bytes, background_bytes);
+        seen.bytes += bytes;
+        seen.background_bytes +=
+            background_bytes - replace(&mut self.background_bytes, background_bytes);
         seen.time += ((began_at + took) - (last_at + last_took)).min(took + LONGEST);
         seen.quickest = Some(seen.quickest.map_or(took, |it| it.min(took)));
         if took > 2 * last_took {
@@ -118,6 +126,7 @@ impl Cadence {
         let until_ample =
             (began_at - last_at).min(LONGEST).mul_f64(AMPLE_COMMIT_BYTES / bytes.max(1) as f64);
         self.next_at = began_at + self.least.min(until_ample);
+        self.least > least_before
     }
 
     pub fn lacks_operations(&self) -> bool {
@@ -129,6 +138,11 @@ impl Cadence {
         if !seen.has_gathered {
             return (self.least, self.limit) = Default::default();
         }
+        let is_on_trial = self.limit.as_ref().is_some_and(|it| it.on_trial_against.is_some());
+        let is_shared = seen.background_bytes >= BUSY_BYTES;
+        if is_on_trial && is_shared {
+            return self.run = run;
+        }
         let stall = seen.longest.saturating_sub(2 * seen.quickest.unwrap_or_default());
         let run = Run {
             intervals: run.intervals + 1,
@@ -138,12 +152,13 @@ impl Cadence {
         };
         let noise = if now - self.noise.1 < NOISE_MEMORY { self.noise.0 } else { Duration::ZERO };
         // A stall does not say which limit was met, so the blame goes to what has cost more.
-        let is_to_blame = f64::from(seen.commits) * AMPLE_COMMIT_BYTES > seen.bytes as f64;
-        if self.limit.as_ref().is_some_and(|it| it.on_trial_against.is_some()) {
+        let bytes = seen.bytes + BACKGROUND_BLAME * seen.background_bytes;
+        let is_to_blame = f64::from(seen.commits) * AMPLE_COMMIT_BYTES > bytes as f64;
+        if is_on_trial {
             if run.time < TRIAL { self.run = run } else { self.end_trial(&run, now) }
         } else if is_to_blame && stall > LONG_STALL.max(2 * noise) {
             if run.intervals < STALLS_IN_A_ROW { self.run = run } else { self.widen(&run, now) }
-        } else if self.limit.as_ref().is_some_and(|it| now - it.met_at >= it.hold) {
+        } else if !is_shared && self.limit.as_ref().is_some_and(|it| now - it.met_at >= it.hold) {
             self.least = self.least.mul_f64(SHRINKING);
             if self.least < SHORTEST {
                 (self.least, self.limit) = Default::default();

@@ -14,6 +14,7 @@ use super::rate::Rate;
 
 /// The longest that one job holds up the next, at a class's least rate.
 const LONGEST_DEBT: Duration = Duration::from_secs(2);
+const PROVEN_OVER_INTERVALS: f64 = 10.0;
 
 pub struct Lane {
     pub rate: Rate,
@@ -22,6 +23,10 @@ pub struct Lane {
     shares: [Share; Class::ALL.len()],
     /// What all the classes have used, lately.
     used_bytes_per_s: f64,
+    /// The same over the last second in which live writes were not delayed.
+    pub proven_bytes_per_s: f64,
+    /// How many such intervals it has been busy in, since it last was not.
+    pub clear_intervals: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -54,9 +59,14 @@ impl Usage {
         self.0.iter().map(|it| it.0).sum()
     }
 
-    /// The first class that has had to wait.
-    pub fn most_urgent(&self) -> Option<Class> {
-        Class::ALL.into_iter().find(|&it| self.0[it as usize].1)
+    pub fn has_waited(&self) -> bool {
+        self.0.iter().any(|it| it.1)
+    }
+
+    /// That of the class which has used the most.
+    pub fn weight(&self) -> f64 {
+        let used = |class: &Class| self.0[*class as usize].0 as u64;
+        Class::ALL.into_iter().max_by_key(used).map_or(0.0, Class::weight)
     }
 
     /// Whether it was well above what a pause would leave.
@@ -68,11 +78,25 @@ impl Usage {
 
 impl Lane {
     pub fn new(rate: Rate) -> Self {
-        Self { rate, uncut: rate, shares: Default::default(), used_bytes_per_s: 0.0 }
+        Self {
+            rate,
+            uncut: rate,
+            shares: Default::default(),
+            used_bytes_per_s: 0.0,
+            proven_bytes_per_s: 0.0,
+            clear_intervals: 0,
+        }
     }
 
     pub fn used_bytes_per_s(&self) -> f64 {
         self.used_bytes_per_s
+    }
+
+    /// Live writes have not been delayed in this interval.
+    pub fn note_clear(&mut self, usage: Usage, is_busy: bool) {
+        self.proven_bytes_per_s +=
+            (usage.bytes_per_s() - self.proven_bytes_per_s) / PROVEN_OVER_INTERVALS;
+        self.clear_intervals = if is_busy { self.clear_intervals.saturating_add(1) } else { 0 };
     }
 
     /// How long the class's next job must wait, at its present rate.

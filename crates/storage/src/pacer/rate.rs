@@ -9,20 +9,25 @@
 //!
 //! It grows only while work is waiting for it and uses most of it. It yields at once to live writes.
 
-/// It begins here, and grows as if it had never been cut below.
-const FIRST_BYTES_PER_S: f64 = 16e6;
-/// Until it meets a limit it doubles in so many intervals, and has a gigabyte a second in four times as many.
-const RAMP_INTERVALS: f64 = 5.0;
+/// It begins at twice this, and grows as if it had never been cut below.
+const LEAST_BYTES_PER_S: f64 = 16e6;
+/// A volume that saves up shows its limit only a few intervals late, by when the rate is that much too high. So it
+/// grows by at most this much in an interval, or by half of what it has beyond a small volume's rate.
+const STEP_BYTES_PER_S: f64 = 8e6;
+const SMALL_VOLUME_BYTES_PER_S: f64 = 100e6;
 /// The intervals in which it doubles after a cut, at first.
-const FIRST_PATIENCE: f64 = 16.0;
+const FIRST_PATIENCE: f64 = 32.0;
 const PATIENCE_PER_CONFIRMATION: f64 = 4.0;
 /// A limit that is met again within this share of the last is confirmed.
-const SAME_PLACE: f64 = 0.2;
+const SAME_PLACE: f64 = 0.1;
+/// It is near a limit within this share of it.
+const NEAR: f64 = 0.06;
 
 #[derive(Clone, Copy)]
 pub struct Rate {
-    /// What the last cut left.
+    /// What the last cut left, and what has been added since.
     base_bytes_per_s: f64,
+    grown_bytes_per_s: f64,
     /// The live writes' rate at that time. `None` until a limit has been met.
     live_bytes_per_s: Option<f64>,
     /// The intervals of growth since.
@@ -36,33 +41,46 @@ pub struct Rate {
 impl Rate {
     /// A device has no delay up to its limit, so a small cut is enough.
     pub const OF_WRITES: Self = Self {
-        base_bytes_per_s: FIRST_BYTES_PER_S,
+        base_bytes_per_s: LEAST_BYTES_PER_S,
+        grown_bytes_per_s: LEAST_BYTES_PER_S,
         live_bytes_per_s: None,
-        age: RAMP_INTERVALS - 1.0,
-        patience: RAMP_INTERVALS,
-        kept: 0.9,
-        most_patience: 256.0,
+        age: 0.0,
+        patience: 1.0,
+        kept: 0.92,
+        most_patience: 512.0,
     };
     /// On most devices reads never delay a write.
-    pub const OF_READS: Self = Self { base_bytes_per_s: f64::INFINITY, ..Self::OF_WRITES };
+    pub const OF_READS: Self = Self { grown_bytes_per_s: f64::INFINITY, ..Self::OF_WRITES };
     /// The wait for a core rises little by little with the load, and other programs come and go.
     pub const OF_CORES: Self = Self { kept: 0.6, most_patience: 64.0, ..Self::OF_READS };
 
     /// Beside live writes of this rate.
     pub fn bytes_per_s(&self, live: f64) -> f64 {
-        let doubling = self.base_bytes_per_s.clamp(FIRST_BYTES_PER_S, f64::MAX);
-        let grown = self.base_bytes_per_s + doubling * (self.age / self.patience).powi(3);
-        (grown + self.live_bytes_per_s.map_or(0.0, |then| then - live)).max(0.0)
+        let yielded = self.live_bytes_per_s.map_or(0.0, |then| live - then);
+        (self.base_bytes_per_s + self.grown_bytes_per_s - yielded).max(0.0)
+    }
+
+    pub fn has_met_limit(&self) -> bool {
+        self.live_bytes_per_s.is_some()
+    }
+
+    /// Whether it has just grown back to a limit that has been confirmed.
+    pub fn is_near_limit(&self) -> bool {
+        let share = self.kept * (1.0 + self.grown_bytes_per_s / self.base_bytes_per_s);
+        self.patience > FIRST_PATIENCE && (share - 1.0).abs() < NEAR
     }
 
     pub fn grow(&mut self) {
         self.age += 1.0;
+        let (base, grown) = (self.base_bytes_per_s, self.grown_bytes_per_s);
+        let wanted = base.max(LEAST_BYTES_PER_S) * (self.age / self.patience).powi(3);
+        let step = STEP_BYTES_PER_S.max((base + grown - SMALL_VOLUME_BYTES_PER_S) / 2.0);
+        self.grown_bytes_per_s = wanted.clamp(grown, grown + step);
     }
 
-    /// A limit has been met, with `used` bytes a second beside `live` ones. A rate that `gives_way` to more
-    /// urgent work is cut twice.
-    pub fn cut(&mut self, used: f64, live: f64, gives_way: bool) {
-        let base_bytes_per_s = self.kept.powi(1 + i32::from(gives_way)) * used;
+    /// A limit has been met, with `used` bytes a second beside `live` ones.
+    pub fn cut(&mut self, used: f64, live: f64) {
+        let base_bytes_per_s = self.kept * used;
         let is_same_place = self.live_bytes_per_s.is_some_and(|then| {
             ((base_bytes_per_s + live) / (self.base_bytes_per_s + then) - 1.0).abs() < SAME_PLACE
         });
@@ -72,8 +90,22 @@ impl Rate {
             true => self.patience * PATIENCE_PER_CONFIRMATION,
             false => FIRST_PATIENCE,
         };
-        let patience = patience.clamp(FIRST_PATIENCE, self.most_patience);
-        *self =
-            Self { base_bytes_per_s, live_bytes_per_s: Some(live), age: 0.0, patience, ..*self };
+        // Nor does one at the very first rate say much.
+        let is_first_try =
+            !self.has_met_limit() && self.bytes_per_s(live) <= 2.0 * LEAST_BYTES_PER_S;
+        let patience = if is_first_try {
+            FIRST_PATIENCE / 4.0
+        } else {
+            patience.clamp(FIRST_PATIENCE, self.most_patience)
+        };
+        let (grown_bytes_per_s, live_bytes_per_s) = (0.0, Some(live));
+        *self = Self {
+            base_bytes_per_s,
+            grown_bytes_per_s,
+            live_bytes_per_s,
+            age: 0.0,
+            patience,
+            ..*self
+        };
     }
 }

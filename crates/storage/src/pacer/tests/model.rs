@@ -258,13 +258,16 @@ impl Scene {
                     for pacer in others.chain([&mut pacer]) {
                         pacer.note_commit(it.began_at, now - it.began_at, it.cost.written_bytes, 1);
                     }
-                    cadence.note_commit(Commit {
+                    let has_widened = cadence.note_commit(Commit {
                         began_at: it.began_at,
                         took: now - it.began_at,
                         bytes: it.cost.written_bytes,
                         batches: writes.len(),
                         background_bytes: pacer.background_bytes(),
                     });
+                    if has_widened && self.steady_steps.is_some() {
+                        pacer.note_wider_spacing();
+                    }
                     waits.extend(writes.into_iter().map(|at| now - at));
                 }
                 done += after.iter_mut().map(|it| it.finish(&mut buckets)).sum::<u64>();

@@ -1,7 +1,7 @@
 //! The pacer beside live writes that do not vary, and group commits that only the journal's own cadence spaces.
 //!
 //! The pacer of `ea781db6` kept every bound here but that of ten seconds. This one
-//! misses many: see `journal/bugs/budget-misses-the-old-pacers-bounds.md`.
+//! misses four: see `journal/bugs/budget-misses-the-old-pacers-bounds.md`.
 
 use std::time::Duration;
 
@@ -55,7 +55,6 @@ fn check_missed(scene: Scene, holds: impl Fn(u128, &[f64]) -> bool) {
 }
 
 #[test]
-#[should_panic = "mb_per_s"]
 fn a_device_that_never_stalls_is_soon_not_held_back() {
     let scene = Scene {
         steady_steps: Some(1),
@@ -78,21 +77,17 @@ fn without_live_writes_background_work_gets_all_of_a_device_whatever_went_before
 
 #[test]
 fn sorting_takes_most_of_what_is_spare_and_writes_hardly_feel_it() {
-    check_missed(scene(CLOUD, |_| 30.0, &[SORTING]), |p99, rates| {
-        p99 <= 6 && rates[0] > 0.8 * 101.0
-    });
+    check(scene(CLOUD, |_| 30.0, &[SORTING]), |p99, rates| p99 <= 6 && rates[0] > 0.8 * 101.0);
 }
 
 /// See `journal/bugs/sorting-delays-writes-on-capped-volumes.md`.
 #[test]
-#[should_panic = "mb_per_s"]
 fn sorting_that_cannot_catch_up_does_not_keep_running_into_the_limit() {
     let outcome = Scene { saved_refills: 1.0, ..scene(CLOUD, |_| 75.0, &[SORTING]) }.run(0);
     assert!(outcome.p998_ms <= 6 && outcome.mb_per_s[0] > 0.75 * 56.0, "{outcome:?}");
 }
 
 #[test]
-#[should_panic = "mb_per_s"]
 fn a_long_move_runs_into_the_limit_less_and_less_often() {
     let outcome = Scene { saved_refills: 1.0, ..scene(CLOUD, |_| 60.0, &[MOVE]) }.run(0);
     assert!(outcome.p998_ms <= 6 && outcome.mb_per_s[0] > 0.85 * 71.0, "{outcome:?}");
@@ -108,7 +103,7 @@ fn a_repair_that_reads_twice_what_it_writes_is_at_full_speed_within_seconds() {
         measured_s: 3..12,
         ..repair
     };
-    check_missed(repair, |p99, rates| p99 <= 20 && rates[0] > 0.8 * 71.0 && rates[1] > 0.8 * 131.0);
+    check(repair, |p99, rates| p99 <= 20 && rates[0] > 0.8 * 71.0 && rates[1] > 0.8 * 131.0);
 }
 
 /// See `journal/bugs/busy-cores-slow-a-move.md`.
@@ -117,12 +112,11 @@ fn a_machine_that_delays_writes_all_the_time_leaves_a_move_most_of_what_is_spare
     let is_hiccup = |ms| ms % 100 < 4 + draw(ms / 100) % 20;
     let busy = Scene { is_hiccup, saved_refills: 1.0, ..scene(CLOUD, |_| 60.0, &[MOVE]) };
     check(Scene { measured_s: 0..10, ..busy.clone() }, |_, rates| rates[0] > 0.5 * 71.0);
-    check_missed(busy, |p99, rates| p99 <= 35 && rates[0] > 0.7 * 71.0);
+    check(busy, |p99, rates| p99 <= 35 && rates[0] > 0.7 * 71.0);
 }
 
 /// See `journal/usual-delay.md`. The slowest of its targets sets the time of a rebuild.
 #[test]
-#[should_panic = "mb_per_s"]
 fn slight_delays_that_never_cease_do_not_pass_for_a_limit() {
     fn is_hiccup<const MACHINE: u32>(ms: u32) -> bool {
         draw(draw(ms + 100_000 * MACHINE) + ms) % 100 < 55
@@ -140,7 +134,7 @@ fn slight_delays_that_never_cease_do_not_pass_for_a_limit() {
 fn slight_delays_that_a_copy_causes_at_any_rate_do_not_pass_for_a_limit() {
     for work in [REPAIR, MOVE] {
         let cloud = Scene { flush: Duration::from_millis(8), ..copy_to_cloud(work) };
-        check_missed(cloud, |p99, rates| p99 <= 20 && rates[0] > 0.8 * 71.0);
+        check(cloud, |p99, rates| p99 <= 20 && rates[0] > 0.8 * 71.0);
     }
     let fast = Scene { flush: Duration::from_millis(15), ..copy_to_fast(MOVE) };
     check_missed(fast, |p99, rates| p99 <= 25 && rates[0] > 500.0);
@@ -162,7 +156,7 @@ fn stalls_that_end_by_themselves_do_not_pass_for_a_limit() {
     check(on_fast(now_and_then), |_, rates| rates[0] > 500.0);
     check_missed(on_fast(in_bursts), |_, rates| rates[0] > 500.0);
     let cloud = Scene { is_hiccup: now_and_then, ..copy_to_cloud(MOVE) };
-    check_missed(cloud, |p99, rates| p99 <= 35 && rates[0] > 0.8 * 71.0);
+    check(cloud, |p99, rates| p99 <= 35 && rates[0] > 0.8 * 71.0);
 }
 
 /// See `journal/bugs/copies-are-slow-on-a-shared-fast-device.md`.
@@ -199,30 +193,26 @@ fn a_limit_that_has_shown_only_once_is_soon_tried_again() {
 #[test]
 fn the_live_writes_that_come_with_a_new_replica_do_not_use_up_its_budget() {
     let live_mb_per_s = |second| if second < 5 { 0.0 } else { 30.0 };
-    check_missed(Scene { live_mb_per_s, ..copy_to_cloud(MOVE) }, |_, rates| {
-        rates[0] > 0.75 * 101.0
-    });
+    check(Scene { live_mb_per_s, ..copy_to_cloud(MOVE) }, |_, rates| rates[0] > 0.75 * 101.0);
 }
 
 #[test]
 fn a_move_or_a_replay_takes_four_fifths_of_what_is_spare() {
-    check_missed(scene(CLOUD, |_| 75.0, &[MOVE]), |p99, rates| p99 <= 6 && rates[0] > 0.8 * 56.0);
-    check_missed(scene(CLOUD, |_| 30.0, &[REPLAY]), |p99, rates| {
-        p99 <= 6 && rates[0] > 0.8 * 101.0
-    });
+    check(scene(CLOUD, |_| 75.0, &[MOVE]), |p99, rates| p99 <= 6 && rates[0] > 0.8 * 56.0);
+    check(scene(CLOUD, |_| 30.0, &[REPLAY]), |p99, rates| p99 <= 6 && rates[0] > 0.8 * 101.0);
 }
 
 #[test]
 fn sorting_gives_way_when_writes_need_nearly_all_the_bandwidth_but_never_starves() {
     let live = |second| if second < 30 { 30.0 } else { 120.0 };
     check_missed(scene(CLOUD, live, &[SORTING]), |p99, _| p99 <= 50);
-    check_missed(scene(CLOUD, |_| 140.0, &[SORTING]), |_, rates| (1.0..5.0).contains(&rates[0]));
+    check(scene(CLOUD, |_| 140.0, &[SORTING]), |_, rates| (1.0..5.0).contains(&rates[0]));
 }
 
 #[test]
 fn a_device_with_few_operations_gets_fewer_group_commits_and_still_sorts() {
     check(scene(SLOW, |_| 2.5, &[]), |p99, _| p99 <= 25);
-    check_missed(scene(SLOW, |_| 2.5, &[SORTING]), |p99, rates| p99 <= 50 && rates[0] > 20.0);
+    check(scene(SLOW, |_| 2.5, &[SORTING]), |p99, rates| p99 <= 50 && rates[0] > 20.0);
 }
 
 #[test]
@@ -238,18 +228,18 @@ fn repairs_go_before_clients_reads_and_those_before_the_rest() {
         p99 <= 30 && rates.is_sorted_by(|a, b| a >= b) && rates[1] >= 15.0 && rates[3] >= 1.0
     });
     check_missed(scene(CLOUD, |_| 30.0, &[REPLAY, MOVE]), |_, rates| rates[0] > 4.0 * rates[1]);
-    check_missed(scene(CLOUD, |_| 30.0, &[MOVE, SORTING]), |_, rates| rates[0] > 0.8 * 101.0);
+    check(scene(CLOUD, |_| 30.0, &[MOVE, SORTING]), |_, rates| rates[0] > 0.8 * 101.0);
 }
 
 #[test]
 fn reads_that_have_a_budget_of_their_own_use_it() {
     let scene = Scene { has_read_budget: true, ..scene(CLOUD, |_| 30.0, &[MOVE, REPLAY]) };
-    check_missed(scene, |p99, rates| p99 <= 6 && rates[0] > 0.8 * 101.0 && rates[1] > 0.9 * 131.0);
+    check(scene, |p99, rates| p99 <= 6 && rates[0] > 0.8 * 101.0 && rates[1] > 0.9 * 131.0);
 }
 
 #[test]
 fn disks_that_share_a_device_share_what_is_spare() {
-    check_missed(scene(CLOUD, |_| 30.0, &[MOVE; 6]), |p99, rates| {
+    check(scene(CLOUD, |_| 30.0, &[MOVE; 6]), |p99, rates| {
         p99 <= 6 && rates.iter().sum::<f64>() > 0.8 * 101.0 && rates.iter().all(|&it| it > 8.0)
     });
 }
@@ -258,21 +248,21 @@ fn disks_that_share_a_device_share_what_is_spare() {
 fn brief_delays_that_the_device_did_not_cause_leave_backfill_its_bandwidth() {
     let is_hiccup = |ms| ms > 1000 && ms % 700 < 400 && ms % 130 < 8;
     let needed = Scene { is_hiccup, ..scene(CLOUD, |_| 75.0, &[Work::Write(Class::Upkeep)]) };
-    check_missed(needed, |p99, rates| p99 <= 15 && rates[0] > 35.0);
+    check(needed, |p99, rates| p99 <= 15 && rates[0] > 35.0);
 }
 
 #[test]
 fn a_noisy_machine_leaves_backfill_most_of_a_fast_device() {
     let device = FAST.capped_at(1000.0);
     let noisy = Scene { is_hiccup: is_noisy, ..scene(device, |_| 60.0, &[MOVE]) };
-    check_missed(noisy, |p99, rates| p99 <= 25 && rates[0] > 500.0);
+    check(noisy, |p99, rates| p99 <= 25 && rates[0] > 500.0);
 }
 
 #[test]
 fn a_pause_of_the_device_does_not_take_away_the_bandwidth_that_it_has_just_carried() {
     let (device, is_hiccup) = (FAST.capped_at(260.0), |ms| ms / 200 == 100 && ms % 100 < 99);
     let paused = Scene { is_hiccup, measured_s: 21..22, ..scene(device, |_| 60.0, &[MOVE]) };
-    check_missed(paused, |_, rates| rates[0] > 100.0);
+    check(paused, |_, rates| rates[0] > 100.0);
 }
 
 #[test]
