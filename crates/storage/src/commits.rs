@@ -46,9 +46,12 @@ use crate::reserve::Grant;
 
 /// Keeps a group commit short and its buffer small. A single request may be larger.
 const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
-/// One that follows a quick one may be as much larger as fits this time, so that a fast device spends
-/// less of its own on flushes.
+/// One may be as much larger as takes this much longer than a small one, so that a device spends less of its time
+/// on flushes. Otherwise slow fsyncs would bound its bandwidth.
 const LONG_GROUP_COMMIT: Duration = Duration::from_millis(64);
+const SMALL_GROUP_COMMIT_BYTES: u64 = 1 << 20;
+/// A small one that takes longer has met a stall.
+const LONGEST_SMALL_GROUP_COMMIT: Duration = Duration::from_millis(250);
 const MOST_GROUP_COMMIT_BYTES: u64 = 16 << 20;
 /// A group commit makes room at once for the records of so many requests.
 const MOST_FORESEEN_REQUESTS: usize = 64;
@@ -92,6 +95,8 @@ pub struct Commits {
     buffer: BytesMut,
     /// The next group commit takes no more requests once it has this size.
     ample_bytes: u64,
+    /// How long the last small one took.
+    small_took: Duration,
     /// The cluster's feature level. No request is written until the disk has reached it.
     level: FeatureLevel,
 }
@@ -166,6 +171,7 @@ impl Commits {
             order: Order::default(),
             buffer: BytesMut::new(),
             ample_bytes: USUAL_GROUP_COMMIT_BYTES,
+            small_took: Duration::ZERO,
             level: catalog.contents.level,
         }
     }
@@ -425,8 +431,11 @@ impl Commits {
                     pacer.note_wider_spacing();
                 }
                 self.brake.note_commit(began_at, bytes, &catalog.options);
-                self.ample_bytes = ((bytes as f64 * LONG_GROUP_COMMIT.div_duration_f64(took))
-                    as u64)
+                if bytes <= SMALL_GROUP_COMMIT_BYTES {
+                    self.small_took = took.min(LONGEST_SMALL_GROUP_COMMIT);
+                }
+                let growth = (self.small_took + LONG_GROUP_COMMIT).div_duration_f64(took);
+                self.ample_bytes = ((bytes as f64 * growth) as u64)
                     .clamp(USUAL_GROUP_COMMIT_BYTES, MOST_GROUP_COMMIT_BYTES);
                 self.has_changes |= !group.records.is_empty();
                 self.sealing.last_write_at = Some(began_at);

@@ -265,6 +265,21 @@ fn on_a_slow_device_writes_get_most_turns_and_old_files_are_still_sealed() {
 }
 
 #[test]
+fn slow_fsyncs_do_not_keep_group_commits_small() {
+    let mut rig = Rig::with(Options::default());
+    rig.memory.set_time_per_operation(Duration::from_millis(20));
+    rig.append(0..1);
+    for offset in (1..=160).map(Offset::new) {
+        let batches = vec![batch(offset, &[0], &[7; 1 << 20])].into();
+        rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed: offset }]);
+    }
+    rig.run();
+
+    let durable = rig.take(|it| matches!(it, Completion::Durable { .. }).then_some(()));
+    assert!(durable.len() < 25, "{} group commits", durable.len());
+}
+
+#[test]
 fn a_power_loss_at_any_step_of_a_rise_in_feature_level_loses_nothing() {
     let raise = || hawser_storage::Command::SetLevel(hawser_format::FeatureLevel::NEWEST);
     for operations in 0..20 {
