@@ -120,6 +120,12 @@ pub trait File: Send + Sync {
     /// Makes the file's bytes and size durable, but not its name.
     fn sync(&self) -> io::Result<()>;
 
+    /// Like [`Self::sync`], but it may succeed although the folder has been replaced. It is for bytes that count
+    /// only once another file of the folder has been fsynced after them.
+    fn sync_ahead(&self) -> io::Result<()> {
+        self.sync()
+    }
+
     /// Whether no name leads to the file any more. It can still be read and written.
     fn is_deleted(&self) -> io::Result<bool> {
         Ok(false)

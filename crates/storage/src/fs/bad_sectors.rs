@@ -212,6 +212,10 @@ impl File for BadSectorFile {
         self.inner.sync()
     }
 
+    fn sync_ahead(&self) -> io::Result<()> {
+        self.inner.sync_ahead()
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.inner.size()
     }

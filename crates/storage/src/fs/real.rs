@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! While the folder is locked, every file is found through the locked folder's descriptor, and never
-//! by its path. So a disk that is mounted over that path later is not touched. No fsync succeeds once
+//! by its path. So a disk that is mounted over that path later is not touched. No [`File::sync`] succeeds once
 //! the path leads elsewhere, since the next start would not find the bytes.
 
 use std::fs;
@@ -343,8 +343,12 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        super::fsync_time::timed(|| self.file.sync_data()).map_err(sync_failure)?;
+        self.sync_ahead()?;
         self.directory.upgrade().map_or(Ok(()), |directory| directory.check_path().map(drop))
+    }
+
+    fn sync_ahead(&self) -> io::Result<()> {
+        super::fsync_time::timed(|| self.file.sync_data()).map_err(sync_failure)
     }
 
     fn is_deleted(&self) -> io::Result<bool> {

@@ -168,6 +168,10 @@ impl File for RetryingFile {
         self.retrier.watch(self.inner.sync())
     }
 
+    fn sync_ahead(&self) -> io::Result<()> {
+        self.retrier.watch(self.inner.sync_ahead())
+    }
+
     fn release(&self, range: Range<u64>) {
         self.inner.release(range);
     }

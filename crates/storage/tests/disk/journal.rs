@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_model::{BrokerEpoch, Offset, ReplicaId};
 use hawser_storage::fs::BLOCK_BYTES;
-use hawser_storage::{Change, Options, WorkQueue};
+use hawser_storage::{Change, Completion, Options, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition, quiet};
 
