@@ -32,7 +32,7 @@ pub fn judge(
     let own = || cx.late().of(connection).expect("the connection is open");
     // Its own client may have repeated it. One that repeats it unseen needs no benefit of the doubt.
     let is_doubted = |deletion: Subject| {
-        cx.late().was_repeated(own(), deletion) || own().has_idled
+        cx.late().was_repeated(own(), deletion) || sender.profile.repeats_unseen && own().has_idled
     };
     // A deletion names its subject only loosely, so whatever has come before it may be newer.
     let of_deletion = |undoes| if undoes { Conflict::Undoes } else { Conflict::Overtaken(now) };
