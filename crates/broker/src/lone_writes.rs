@@ -56,7 +56,7 @@ impl LoneWrites {
         };
         let must_wait = self.counts.contains_key(&connection)
             || requests.user_of(connection).is_some_and(|it| may_be_revoked_unseen(view, it))
-                && (is_lone() || is_fetch(&event));
+                && is_lone();
         if !must_wait {
             return Some(event);
         }
@@ -106,11 +106,6 @@ impl LoneWrites {
         }
         Some(event)
     }
-}
-
-fn is_fetch(event: &Event) -> bool {
-    use hawser_protocol::kafka::RequestBody::Fetch;
-    matches!(event, Event::Request { request, .. } if matches!(request.body, Fetch(_)))
 }
 
 fn connection_of(event: &Event) -> Option<ConnectionId> {

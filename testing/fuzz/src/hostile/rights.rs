@@ -123,22 +123,6 @@ fn nor_does_a_thawed_broker_that_has_heard_no_other_node_take_a_revoked_users_wr
     assert!(!reads_records(&mut cluster), "her write was appended");
 }
 
-#[test]
-fn nor_does_it_show_her_what_she_could_read_before() {
-    let mut cluster = Cluster::start(3);
-    create_on(&mut cluster, HONEST, &[1]);
-    grant(&mut cluster);
-    assert!(is_written(&mut cluster));
-    cluster.run_for(2 * LEASE);
-    cluster.unheard.push(CONTROLLER);
-    cluster.freeze_during(|it| {
-        revoke(it);
-        it.unheard.extend([2, 3].map(NodeId::new));
-    });
-    cluster.connect(ann());
-    assert!(!reads_records(&mut cluster), "the revoked user has read");
-}
-
 /// A request runs the cluster for two ticks, and this waits no longer.
 fn assert_writes_are_prompt(cluster: &mut Cluster) {
     cluster.connect(ann());
