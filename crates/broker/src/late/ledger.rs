@@ -166,7 +166,7 @@ impl Late {
     }
 
     /// For offsets that have been stored. Returns the operators' connections whose next rewind would be refused for
-    /// this commit, and that are [closed ahead](crate::requests::profile::Profile::is_closed_ahead).
+    /// this commit, and that are to be closed ahead of it.
     pub fn note_commit(
         &mut self,
         (id, is_closed_ahead): (ConnectionId, bool),

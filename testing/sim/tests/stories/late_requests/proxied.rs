@@ -242,7 +242,8 @@ fn all_brokers_name_one_controller_that_is_up() {
 #[test]
 fn java_is_told_of_a_controller_that_it_has_reached() {
     let mut sim = Sim::with_brokers(3);
-    let admin = sim.open_as(B, "apache-kafka-java");
+    let admin = sim.open_with_id(B, "adminclient-1", 2);
+    sim.request_on(&admin, &requests::hello("apache-kafka-java"), 3).unwrap();
     let named = sim.request_on(&admin, &MetadataRequest::default(), 9).unwrap().controller_id;
     assert_eq!(*named, B.get() as i32);
 }
