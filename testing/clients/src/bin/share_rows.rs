@@ -1,4 +1,5 @@
 //! Times share groups on Hawser and on Kafka, in turns, with Java's share consumer and every default.
+//! It prints records a second, and the CPU time of all nodes for each record.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -37,7 +38,7 @@ enum System {
 enum Row {
     /// 300 consumers that take 5 ms for a record
     Crowd,
-    /// 8 consumers with no work to do, three times, since a JVM has to warm up
+    /// 8 consumers with no work to do, six times, since the JVMs have to warm up
     Idle,
     /// 12 consumers that take 0.1 ms, while the leader of a partition is killed. It must be the last
     Death,
@@ -59,53 +60,50 @@ fn main() -> Result<()> {
             tool("org.apache.kafka.tools.ProducerPerformance")?.args(options.split(' ')),
             "",
         )?;
-        let runs = rows.iter().flat_map(|&it| vec![it; if it == Row::Idle { 3 } else { 1 }]);
-        for (number, row) in runs.enumerate() {
-            println!(
-                "{system:?} {row:?}: {}",
-                run(&mut cluster, row, &format!("group-{number}"), records)?
-            );
+        for &row in &rows {
+            println!("{system:?} {row:?}: {}", run(&mut cluster, row, records)?);
         }
         cluster.finish()?;
     }
     Ok(())
 }
 
-fn run(cluster: &mut Subject, row: Row, group: &str, records: u64) -> Result<String> {
-    let (members, micros, seconds) = match row {
-        Row::Crowd => (300, 5000, 15),
-        Row::Idle => (8, 0, 30),
-        Row::Death => (12, 100, 30),
+fn run(cluster: &mut Subject, row: Row, records: u64) -> Result<String> {
+    let (members, micros, seconds, groups) = match row {
+        Row::Crowd => (300, 5000, 15, 1),
+        Row::Idle => (8, 0, 30, 6),
+        Row::Death => (12, 100, 30, 1),
     };
     // The last tenth is left, since the members run out of records one by one.
     let numbers = [members, micros, records * 9 / 10, seconds].map(|it| it.to_string());
     let mut java = hawser_stock::java_worker()?;
-    let crowd = Program::start(
-        java.args(["-Xmx4g", "Crowd", &cluster.bootstrap(), TOPIC, group]).args(numbers),
-    )?;
+    java.args(["-Xmx4g", "Crowd", &cluster.bootstrap(), TOPIC]).args(numbers);
+    let crowd = Program::start(java.args((0..groups).map(|it| format!("{row:?}-{it}"))))?;
     let line = |number| {
         wait_for("the consumers", PATIENCE, || {
             crowd.output().lines().nth(number).map(str::to_owned)
         })
     };
-    line(0)?;
-    let before = cpu_micros(cluster);
-    if row == Row::Death {
-        sleep(Duration::from_secs(2));
-        cluster.kill(cluster.admin().leader(TOPIC, 0)?)?;
+    let mut results = Vec::new();
+    for group in 0..groups {
+        line(2 * group)?;
+        let before = cpu_micros(cluster);
+        if row == Row::Death {
+            sleep(Duration::from_secs(2));
+            cluster.kill(cluster.admin().leader(TOPIC, 0)?)?;
+        }
+        let numbers =
+            line(2 * group + 1)?.split(' ').map(str::parse).collect::<Result<Vec<f64>, _>>()?;
+        let [handled, seconds, busy, gap] =
+            numbers.try_into().ok().context("four numbers were due")?;
+        let (rate, cpu) = (handled / seconds, (cpu_micros(cluster) - before) / handled);
+        results.push(match row {
+            Row::Crowd => format!("{rate:.0}/s at {cpu:.1} us, {busy} busy"),
+            Row::Idle => format!("{rate:.0}/s at {cpu:.1} us"),
+            Row::Death => format!("no record of the partition for {gap:.0} ms"),
+        });
     }
-    let numbers = line(1)?.split(' ').map(str::parse).collect::<Result<Vec<f64>, _>>()?;
-    let cpu = cpu_micros(cluster) - before;
-    let [handled, seconds, busy, gap] = numbers.try_into().ok().context("four numbers were due")?;
-    crowd.finish()?;
-    Ok(match row {
-        Row::Death => format!("no record of the partition for {gap:.0} ms"),
-        _ => format!(
-            "{:.0} records/s, {:.2} us of CPU each, {busy} busy",
-            handled / seconds,
-            cpu / handled
-        ),
-    })
+    crowd.finish().map(|_| results.join(", "))
 }
 
 /// Of all the nodes that are running.
