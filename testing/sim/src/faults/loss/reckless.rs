@@ -157,6 +157,8 @@ impl Losses {
         let mut listed = listed_controllers(sim);
         listed.extend(&(&lost.named - &listed.iter().copied().collect()));
         let is_nothing_left = sim.remembered_metadata().iter().all(|it| *it == Position::default());
+        // The controllers then ask for `hawser init`, and nothing can tell that it was run before.
+        sim.checks.founds_by_mistake |= is_nothing_left && sim.cluster().is_founded();
         if is_nothing_left
             || sim.setup.spare_controllers > 0 && sim.setup.relisted.as_ref() != Some(&listed)
         {
