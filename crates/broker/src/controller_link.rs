@@ -280,6 +280,7 @@ impl ControllerLink {
             set_aside: Vec::new(),
             unreachable: Vec::new(),
             tunnels: Vec::new(),
+            dead_letter_obstacle: None,
             unreached_controllers: Vec::new(),
             debts: Vec::new(),
             writes_held_for: Duration::ZERO,

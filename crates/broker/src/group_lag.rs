@@ -9,7 +9,7 @@ mod rows;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_coordinator::Groups;
-use hawser_coordinator::groups::Progress;
+use hawser_coordinator::groups::{Progress, ShareProgress};
 use hawser_model::metadata::{Cluster, Topic};
 use hawser_model::{Map, NodeId, Offset, PartitionId, TopicId};
 use hawser_protocol::peer::status_query::{Extent, GroupLag, TopicLag};
@@ -38,6 +38,19 @@ struct Reader {
 }
 
 impl Reader {
+    fn share(&self, partition: PartitionId) -> Option<&ShareProgress> {
+        let all = &self.progress.shares;
+        all.binary_search_by_key(&partition, |it| it.partition).ok().map(|place| &all[place])
+    }
+
+    /// A share group has finished some records after its start, and passes over those that have expired.
+    fn lag(&self, partition: PartitionId, committed: Offset, extent: &Extent) -> u64 {
+        match self.share(partition).and_then(|it| it.snapshot.as_ref()) {
+            Some(snapshot) => snapshot.lag(extent.start, extent.end),
+            None => extent.end - committed.min(extent.end),
+        }
+    }
+
     /// Its offsets and its assignment in one topic.
     fn within(&self, topic: TopicId) -> (&[(PartitionId, i64)], BTreeSet<&PartitionId>) {
         let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic, index });
@@ -102,7 +115,7 @@ impl GroupSnapshot {
         let shards = BTreeMap::from_iter(shards);
         let count = cluster.topic_named(Topic::GROUPS).map_or(0, |it| it.partitions.len() as u32);
         let unloaded = (0..count).filter(|index| !shards.contains_key(index)).collect();
-        let groups = shards.into_values().flat_map(|it| it.progress(only)).collect();
+        let groups = shards.into_values().flat_map(|it| it.progress(only, cluster)).collect();
         Self { groups, cluster: cluster.clone(), unloaded }
     }
 
@@ -164,15 +177,21 @@ impl GroupOffsets {
         };
         let mut lag = TopicLag { topic: name.clone(), ..TopicLag::default() };
         for (partition, offset) in offsets {
-            let Some(&Extent { start, end, .. }) = ends.extents.get(partition) else { continue };
+            let Some(extent @ &Extent { start, end, .. }) = ends.extents.get(partition) else {
+                continue;
+            };
             let committed = Offset::from_wire(*offset).unwrap_or(start).min(end);
             measured += usize::from(start < end);
-            lag.records += end - committed;
-            lag.worst_records = lag.worst_records.max(end - committed);
-            lag.expired += start - committed.min(start);
+            let records = reader.lag(*partition, committed, extent);
+            lag.records += records;
+            lag.worst_records = lag.worst_records.max(records);
+            match reader.share(*partition) {
+                Some(share) => rows::add(lag.deliveries.get_or_insert_default(), share),
+                None => lag.expired += start - committed.min(start),
+            }
         }
         for row in rows::of(reader, topic, ends) {
-            lag.lag_ms = lag.lag_ms.max(row.lag_ms(ends).filter(|_| row.lag() > Some(0)));
+            lag.lag_ms = lag.lag_ms.max(row.lag_ms(ends).filter(|_| row.lag > Some(0)));
             let open_ms = row.obstruction(ends).and_then(|it| it.open_ms);
             lag.open_transaction_ms = lag.open_transaction_ms.max(open_ms);
         }
@@ -197,8 +216,16 @@ mod tests {
         let ids = BTreeSet::from_iter(assigned.iter().map(|&index| PartitionId { topic, index }));
         let assigned = Assigned::Partitions(Vec::new());
         let (group, kind, rebalances) = ("billing".into(), "classic", Default::default());
-        let progress =
-            Progress { group, kind, state: "Stable", members: 1, offsets, assigned, rebalances };
+        let progress = Progress {
+            group,
+            kind,
+            state: "Stable",
+            members: 1,
+            offsets,
+            assigned,
+            rebalances,
+            shares: Vec::new(),
+        };
         let read = ReadTopic { name: "scans".to_owned(), leaders: vec![None; partitions.len()] };
         let (groups, topics) = (vec![Reader { progress, assigned: ids }], [(topic, read)].into());
         let extents = rows().filter_map(|(partition, it)| {

@@ -313,6 +313,10 @@ impl Requests {
         self.metadata.forget_responses(view);
     }
 
+    pub fn dead_letter_obstacle(&self) -> Option<String> {
+        self.shares.obstacle()
+    }
+
     pub fn counters(&self) -> &Counters {
         self.producers.counters()
     }

@@ -218,6 +218,7 @@ impl StateMachine {
         in_doubt::add_torn_elsewhere(pending, &heartbeat.transactions);
         self.progress.uploads.insert(id, heartbeat.upload_lag.clone());
         self.progress.tunnels.insert(id, heartbeat.tunnels.clone());
+        self.progress.dead_letter_obstacles.insert(id, heartbeat.dead_letter_obstacle.clone());
         self.progress.take_reports(pending, id, &heartbeat.replicas);
         self.balancer.meters.take_reports(pending.cluster(), &heartbeat.replicas);
         self.slow_disks.hear(id, &heartbeat.debts);

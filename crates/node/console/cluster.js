@@ -87,6 +87,7 @@ function judge(cluster) {
     [full_controllers.length, "controller", "short of disk space"],
     [cluster.blocked_links.length, "link", "blocked"],
     [cluster.brokers_without_keys.length, "broker", "without token keys"],
+    [cluster.dead_letter_obstacles.length, "share group", "with dead letters that cannot be written"],
     ...["Failed", "Stalled", "Starved", "Full", "Absent"].map((state) => [
       tally(disks, state),
       "disk",

@@ -295,7 +295,11 @@ fn within_one_answer((mut groups, unloaded): (Vec<GroupLag>, Vec<u32>)) -> Answe
     const ROW_BYTES: usize = 48;
     let (count, mut bytes) = (groups.len(), 0);
     groups.retain(|group| {
-        let topics = group.topics.iter().map(|lag| ROW_BYTES + lag.topic.len());
+        let topics = group.topics.iter().map(|lag| {
+            ROW_BYTES
+                + lag.topic.len()
+                + lag.deliveries.iter().flat_map(|it| &it.obstacle).map(String::len).sum::<usize>()
+        });
         let rebalances = group.last_rebalance.as_ref().map_or(0, |it| it.words.len())
             + ROW_BYTES * (1 + group.rebalances.len());
         let with_it = bytes + ROW_BYTES + group.group.len() + rebalances + topics.sum::<usize>();

@@ -166,6 +166,7 @@ impl Broker {
             heartbeat.transactions = self.coordinators.report_doubts(env, &mut self.replicas);
             heartbeat.unreachable = self.links.unreachable();
             heartbeat.rights_age = self.lease.rights_age(env.view);
+            heartbeat.dead_letter_obstacle = self.requests.dead_letter_obstacle();
             heartbeat.upload_lag = self.replicas.upload_lag(env.view);
         }
         env.controller.send(env.view, env.out, report);

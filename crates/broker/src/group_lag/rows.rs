@@ -3,8 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use hawser_coordinator::groups::ShareProgress;
 use hawser_model::{NodeId, Offset, PartitionId, TopicId};
-use hawser_protocol::peer::status_query::{Extent, GroupDetails, Obstruction, PartitionLag};
+use hawser_protocol::peer::status_query::{
+    Deliveries, Extent, GroupDetails, Obstruction, PartitionLag,
+};
 
 use super::{Ends, GroupOffsets, Reader};
 
@@ -15,6 +18,8 @@ pub struct Row {
     id: PartitionId,
     committed: Option<Offset>,
     extent: Option<Extent>,
+    /// Without a commit it is known only if the partition is empty.
+    pub lag: Option<u64>,
 }
 
 /// The partitions of a topic in which the group has an offset or an assignment.
@@ -22,22 +27,24 @@ pub fn of(reader: &Reader, topic: TopicId, ends: &Ends) -> impl Iterator<Item = 
     let (offsets, assigned) = reader.within(topic);
     let mut all = BTreeMap::from_iter(assigned.into_iter().map(|id| (*id, None)));
     all.extend(offsets.iter().map(|(id, offset)| (*id, Offset::from_wire(*offset))));
-    all.into_iter().map(|(id, committed)| Row {
-        id,
-        committed,
-        extent: ends.extents.get(&id).copied(),
+    all.into_iter().map(|(id, committed)| {
+        let extent = ends.extents.get(&id).copied();
+        let lag = extent.and_then(|it| {
+            Some(reader.lag(id, committed.or((it.start == it.end).then_some(it.end))?, &it))
+        });
+        Row { id, committed, extent, lag }
     })
 }
 
-impl Row {
-    /// Without a commit it is known only if the partition is empty.
-    pub fn lag(&self) -> Option<u64> {
-        let Extent { start, end, .. } = self.extent?;
-        Some(end - self.committed.or((start == end).then_some(end))?.min(end))
-    }
+pub fn add(sum: &mut Deliveries, ShareProgress { snapshot, activity, .. }: &ShareProgress) {
+    sum.in_flight += activity.in_flight;
+    sum.waiting_letters += snapshot.as_ref().map_or(0, |it| it.waiting_letters());
+    sum.obstacle = sum.obstacle.take().or(activity.obstacle.as_deref().map(str::to_owned));
+}
 
+impl Row {
     pub fn lag_ms(&self, ends: &Ends) -> Option<u64> {
-        match self.lag()? {
+        match self.lag? {
             0 => Some(0),
             _ => ends.ages.get(&(self.id, self.committed?)).copied(),
         }
@@ -63,9 +70,9 @@ impl GroupOffsets {
         for reader in &self.groups {
             for topic in reader.topics() {
                 let mut rows = Vec::from_iter(of(reader, topic, ends));
-                rows.sort_by_key(|row| Reverse(row.lag()));
+                rows.sort_by_key(|row| Reverse(row.lag));
                 for (rank, row) in rows.iter().enumerate() {
-                    let unread = row.committed.filter(|_| row.lag() > Some(0));
+                    let unread = row.committed.filter(|_| row.lag > Some(0));
                     let open = row.obstruction(ends).map(|it| it.first_offset);
                     for offset in unread.into_iter().chain(open) {
                         let known = ranks.entry((row.id, offset)).or_insert(rank);
@@ -91,9 +98,10 @@ impl GroupOffsets {
                 partition: row.id.index,
                 committed: row.committed,
                 end: row.extent.map(|it| it.end),
-                lag: row.lag(),
+                lag: row.lag,
                 lag_ms: row.lag_ms(ends),
                 open_transaction: row.obstruction(ends),
+                in_flight: reader.share(row.id).map(|it| it.activity.in_flight),
             })
         });
         let mut partitions = Vec::from_iter(rows);

@@ -100,6 +100,10 @@ impl Shares {
         [displaced, None]
     }
 
+    pub fn obstacle(&self) -> Option<String> {
+        self.queues.obstacle()
+    }
+
     fn enter(&mut self, cx: &Context, rights: &Rights, call: &Call) -> Result<Holder, Failure> {
         call.check()?;
         rights.check(Read, Resource::Group(&call.group)).map_err(|code| (code, None))?;

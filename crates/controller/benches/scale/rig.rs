@@ -314,6 +314,7 @@ impl Rig {
             set_aside: Vec::new(),
             unreachable: Vec::new(),
             tunnels: Vec::new(),
+            dead_letter_obstacle: None,
             unreached_controllers: Vec::new(),
             debts: Vec::new(),
             writes_held_for: Duration::ZERO,

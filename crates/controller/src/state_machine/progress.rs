@@ -34,6 +34,7 @@ pub struct ReplicaProgress {
     pub uploads: BTreeMap<NodeId, Option<UploadLag>>,
     /// The nodes that each broker reaches only through a third.
     pub tunnels: BTreeMap<NodeId, Vec<NodeId>>,
+    pub dead_letter_obstacles: BTreeMap<NodeId, Option<String>>,
 }
 
 impl ReplicaProgress {

@@ -84,6 +84,9 @@ impl StatusSources<'_> {
                 .filter(|it| it.is_up() && pending.lacks_token_keys(it.id))
                 .map(|it| it.id)
                 .collect(),
+            dead_letter_obstacles: (self.progress.dead_letter_obstacles.iter())
+                .filter_map(|(&id, why)| why.clone().filter(|_| pending.cluster().is_up(id)))
+                .collect(),
             undone_by_recovery: pending.notes().undone.clone(),
             troubled_mirrors: (pending.cluster().mirrors())
                 .map(|it| {

@@ -19,6 +19,7 @@ use super::membership::Membership;
 use super::offsets::Offsets;
 use super::rebalances::Rebalances;
 use super::share::Share;
+use super::share_states::ShareProgress;
 use super::{Groups, check_group_id};
 use crate::wire::text;
 use crate::{Context, Cursor, Name, Workload};
@@ -32,6 +33,8 @@ pub struct Progress {
     pub offsets: Vec<(PartitionId, i64)>,
     pub assigned: Assigned,
     pub rebalances: Rebalances,
+    /// Of a share group, in order. Its `offsets` are where these start.
+    pub shares: Vec<ShareProgress>,
 }
 
 /// What a group's members have been given to read.
@@ -77,19 +80,36 @@ impl Groups {
     }
 
     /// This visits every committed offset, of all groups or `only` of one, so call it only on demand.
-    pub fn progress(&self, only: Option<&str>) -> impl Iterator<Item = Progress> + use<'_> {
+    pub fn progress<'a>(
+        &'a self,
+        only: Option<&str>,
+        cluster: &'a Cluster,
+    ) -> impl Iterator<Item = Progress> + use<'a> {
         let bound = only.map_or(Bound::Unbounded, Bound::Included);
         self.groups.range::<str, _>((bound, bound)).filter(|(_, group)| group.exists()).map(
             |(id, group)| {
                 let (state, members) = (group.membership().state(), group.membership().count());
-                let offsets = group.offsets().map(Offsets::committed).unwrap_or_default();
+                let mut offsets = group.offsets().map(Offsets::committed).unwrap_or_default();
+                let shares = Vec::from_iter(group.share_states().progress(cluster));
+                offsets.extend(
+                    shares.iter().filter_map(|it| Some((it.partition, it.start()?.to_wire()))),
+                );
                 let assigned = match group.membership() {
                     Membership::Classic(it) => Assigned::Encoded(it.assignments()),
                     Membership::Consumer(it) => Assigned::Partitions(it.assigned()),
                     Membership::Share(it) => Assigned::Partitions(it.assigned()),
                 };
                 let (kind, rebalances) = (group.membership().kind(), group.rebalances().clone());
-                Progress { group: id.clone(), kind, state, members, offsets, assigned, rebalances }
+                Progress {
+                    group: id.clone(),
+                    kind,
+                    state,
+                    members,
+                    offsets,
+                    assigned,
+                    rebalances,
+                    shares,
+                }
             },
         )
     }

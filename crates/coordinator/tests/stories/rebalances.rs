@@ -9,7 +9,7 @@ use crate::stage::{SECOND, Stage};
 
 impl Stage<Groups> {
     fn rebalances(&self) -> (Vec<(&'static str, u64)>, String) {
-        let known = self.machine.progress(Some(GROUP)).next().unwrap().rebalances;
+        let known = self.machine.progress(Some(GROUP), &self.cluster).next().unwrap().rebalances;
         (known.counts.into_iter().collect(), known.last.unwrap().words)
     }
 }

@@ -1,4 +1,4 @@
-//! `hawser group`: lists, describes, rewinds and deletes consumer groups.
+//! `hawser group`: lists, describes, rewinds and deletes consumer groups and share groups.
 
 mod causes;
 mod lag;
@@ -32,7 +32,7 @@ enum Command {
     /// Show each partition's committed offset, lag and consumer, the last rebalance, and any open
     /// transaction that holds readers up
     Describe { group: String },
-    /// Reset the committed offsets of a group that has no members
+    /// Reset the committed offsets of a group that has no members, or a share group's start
     Reset(Reset),
     /// Delete a group that has no members, and its committed offsets
     Delete { group: String },
@@ -147,7 +147,9 @@ fn reset(brokers: &mut Brokers, arguments: &Reset) -> Result<Vec<Moved>> {
     if !arguments.plan {
         group.ensure_empty(brokers)?;
     }
-    let before = group.offsets(brokers)?;
+    let is_share = group.membership(brokers)?.is_some_and(|it| it.is_share);
+    let before =
+        if is_share { group.share_offsets(brokers)?.starts } else { group.offsets(brokers)? };
     let topics = if arguments.topics.is_empty() {
         before.keys().collect()
     } else {
@@ -165,8 +167,10 @@ fn reset(brokers: &mut Brokers, arguments: &Reset) -> Result<Vec<Moved>> {
     }
     let mut moved = Vec::new();
     for (topic, offsets) in after {
-        if !arguments.plan {
-            group.commit(brokers, topic, &offsets)?;
+        match (arguments.plan, is_share) {
+            (true, _) => {}
+            (false, true) => group.set_starts(brokers, topic, &offsets)?,
+            (false, false) => group.commit(brokers, topic, &offsets)?,
         }
         moved.extend(offsets.into_iter().map(|(partition, to)| {
             let from = before.get(topic).and_then(|offsets| offsets.get(&partition)).copied();

@@ -109,6 +109,7 @@ fn health(status: &Status) -> Health {
         || !status.full_controllers.is_empty()
         || !status.blocked_links.is_empty()
         || !status.brokers_without_keys.is_empty()
+        || !status.dead_letter_obstacles.is_empty()
         || status.metadata_wait.is_some()
         || !status.transactions.is_settled()
         || !status.brokers.iter().all(is_well)
@@ -199,6 +200,12 @@ fn summary(status: &Status) -> String {
             "\nConnections between these nodes are blocked, and go through a controller: {}. Mend \
              the network before you stop any controller",
             Vec::from_iter(links).join(", ")
+        );
+    }
+    for why in &status.dead_letter_obstacles {
+        text += &format!(
+            "\nIn {}. They are kept until that is mended",
+            hawser_model::text::escape_line(why)
         );
     }
     if !status.brokers_without_keys.is_empty() {

@@ -1,5 +1,7 @@
 //! What the command line asks of one group's coordinator, whichever broker that is by now.
 
+mod shares;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -15,9 +15,9 @@ use crate::shell::say;
 
 const GROUP_RESOURCE: i8 = 32;
 /// Kafka's own keys of state are split at colons.
-const GROUP: StrBytes = StrBytes::from_static_str("jobs:odd");
+pub const GROUP: StrBytes = StrBytes::from_static_str("jobs:odd");
 
-fn joining(member: &'static str) -> ShareGroupHeartbeatRequest {
+pub fn joining(member: &'static str) -> ShareGroupHeartbeatRequest {
     ShareGroupHeartbeatRequest::default()
         .with_group_id(GROUP.into())
         .with_member_id(member.into())
@@ -36,7 +36,11 @@ pub fn beat(cluster: &Cluster, request: &ShareGroupHeartbeatRequest) -> Result<i
     })
 }
 
-fn set(broker: &mut Connection, name: &'static str, value: &'static str) -> Result<Option<String>> {
+pub fn set(
+    broker: &mut Connection,
+    name: &'static str,
+    value: &'static str,
+) -> Result<Option<String>> {
     let config = AlterableConfig::default().with_name(name.into()).with_value(Some(value.into()));
     let resource = AlterConfigsResource::default().with_resource_type(GROUP_RESOURCE);
     let resources = vec![resource.with_resource_name(GROUP).with_configs(vec![config])];

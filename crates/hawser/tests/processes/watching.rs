@@ -2,6 +2,7 @@
 
 mod absences;
 mod lags;
+mod shares;
 mod verdicts;
 mod writes;
 

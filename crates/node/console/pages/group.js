@@ -39,15 +39,18 @@ export function view(state, name) {
   const total = isMeasured || lag > 0 ? [number(lag), !isMeasured && "or more"] : ["unknown"];
   const doubt = !isMeasured && "; some partitions have no committed offset, or no leader";
   const times = group.topics.map((it) => it.lag_ms).filter((it) => it != null);
+  const deliveries = group.topics.map((it) => it.deliveries).filter(Boolean);
+  const obstacle = deliveries.find((it) => it.obstacle)?.obstacle;
   const held = obstructions(partitionsOf(state, group), state.answers.transactions?.oldest ?? []);
   const rows = (details) => partitionTable(details, state.answers[membersPath(group)] ?? []);
   return [
     h(
       "section.summary",
-      h("div.verdict", { class: doubt ? "warn" : tone }, h("h1", name), h("p", words, doubt)),
+      h("div.verdict", { class: doubt || obstacle ? "warn" : tone }, h("h1", name), h("p", words, doubt, obstacle && `; ${obstacle}`)),
       stat("Members", number(group.members)),
       stat("Lag", ...total),
       stat("Oldest unread", age(times.length > 0 ? most(times, (it) => it) : null)),
+      group.kind === "share" && stat("In flight", number(sum(deliveries, (it) => it.in_flight))),
       stat("Coordinator", `broker ${group.coordinator}`),
     ),
     held.length > 0 && card({ title: "Open transactions ahead", name: "transactions" }, held),

@@ -42,6 +42,7 @@ export function groupTable(groups, brief) {
   const lag = (row) => [
     row.unmeasured > 0 && badge("warn", `${row.unmeasured} not measured`),
     row.expired > 0 && badge("bad", `${number(row.expired)} expired unread`),
+    row.deliveries?.obstacle && badge("bad", `${number(row.deliveries.waiting_letters)} dead letters wait`),
     row.unmeasured >= row.partitions ? "unknown" : figure("records")(row),
   ];
   const [before, after] = [

@@ -14,6 +14,7 @@ import { badge, empty, table } from "./common.js";
  * @property {number | null} end
  * @property {number | null} lag
  * @property {number | null} lag_ms
+ * @property {number | null} in_flight
  * @property {Obstruction | null} open_transaction
  */
 /** @typedef {{ producer_id: string, transactional_id: string, timeout_ms: number }} Transaction */
@@ -44,6 +45,7 @@ const figure = (value) => (value == null ? "–" : number(value));
 export function partitionTable({ partitions, left_out: leftOut }, members) {
   if (partitions.length === 0) return empty("The group has no offset and no assignment.");
   const rows = partitions.slice(0, MAX_ROWS);
+  const isShare = rows.some((row) => row.in_flight != null);
   const more = partitions.length - rows.length + leftOut;
   /** @type {Map<string, string[]>} */
   const readers = new Map(rows.map((row) => [`${row.topic}-${row.partition}`, []]));
@@ -64,9 +66,10 @@ export function partitionTable({ partitions, left_out: leftOut }, members) {
     table(
       rows,
       ["Partition", name],
-      ["Committed", (/** @type {Row} */ it) => figure(it.committed), "number"],
+      [isShare ? "Start" : "Committed", (/** @type {Row} */ it) => figure(it.committed), "number"],
       ["End", (/** @type {Row} */ it) => figure(it.end), "number"],
       ["Lag", (/** @type {Row} */ it) => figure(it.lag), "number"],
+      ...(isShare ? [["In flight", (/** @type {Row} */ it) => figure(it.in_flight), "number"]] : []),
       ["Oldest unread", (/** @type {Row} */ it) => age(it.lag_ms), "number"],
       ["Consumer", reader, "text"],
     ),

@@ -53,7 +53,12 @@ fn label(id: &str) -> String {
 fn text_bytes(GroupLag { group, topics, rebalances, .. }: &GroupLag) -> usize {
     let series = SERIES_BYTES + group.len();
     series * (1 + rebalances.len())
-        + topics.iter().map(|it| SERIES_PER_TOPIC * (series + it.topic.len())).sum::<usize>()
+        + topics
+            .iter()
+            .map(|it| {
+                (SERIES_PER_TOPIC + 2 * it.deliveries.iter().len()) * (series + it.topic.len())
+            })
+            .sum::<usize>()
 }
 
 impl Collector for Reading {
@@ -79,7 +84,7 @@ impl Collector for Reading {
             }
         }
         type Value = fn(&TopicLag) -> Option<u64>;
-        let gauges: [(_, _, Value); 5] = [
+        let gauges: [(_, _, Value); 7] = [
             (
                 "group_lag_records",
                 "The group's lag in the topic, in offsets: the high watermark minus the committed \
@@ -104,6 +109,18 @@ impl Collector for Reading {
                 "The age of the oldest transaction that is open ahead of the group in the topic. If it \
                  is near the lag in seconds, read_committed consumers are waiting for that transaction.",
                 |it| it.open_transaction_ms.map(|ms| ms / 1000),
+            ),
+            (
+                "group_records_in_flight",
+                "Records of the topic that the members of a share group hold. If it stays at the \
+                 group's limit on locks while the lag grows, that limit holds the group back.",
+                |it| Some(it.deliveries.as_ref()?.in_flight),
+            ),
+            (
+                "group_dead_letters_waiting",
+                "Records of the topic that a share group has given up, and whose dead letters have yet \
+                 to be written. If it stays above 0, `hawser status` says why.",
+                |it| Some(it.deliveries.as_ref()?.waiting_letters),
             ),
             (
                 "group_partitions_unmeasured",

@@ -250,6 +250,8 @@ pub struct Heartbeat {
     pub unreached_controllers: Vec<(NodeId, Address)>,
     /// It takes tokens, and has yet to get any of their issuer's keys.
     pub lacks_token_keys: bool,
+    /// Why it cannot write the dead letters of one of the share groups.
+    pub dead_letter_obstacle: Option<String>,
     /// A copy of the metadata on one of the `opened_disks`, if the broker's own does not include it.
     pub metadata_copy: Option<Witness>,
     /// The path of the disk on which this node's controller keeps its store, if it has one.
@@ -338,5 +340,6 @@ hawser_format::schema! {
         55 upload_lag: Option<UploadLag> [optional],
         57 tunnels: Vec<NodeId> [since 5, ignorable], 58 lacks_token_keys: bool [since 5, ignorable],
         81 unreached_controllers: Vec<(NodeId, Address)> [since 6, ignorable],
+        85 dead_letter_obstacle: Option<String> [since 6, ignorable],
     }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use hawser_model::{Offset, PartitionId, TopicId};
 
 pub use lag::{
-    Extent, GroupDetails, GroupLag, Obstruction, PartitionLag, Rebalance, TopicLag,
+    Deliveries, Extent, GroupDetails, GroupLag, Obstruction, PartitionLag, Rebalance, TopicLag,
     UnfinishedTransaction, UnfinishedTransactions,
 };
 pub use overview::{ClusterEvent, Overview, PartitionView, ReplicaView, Severity, TopicSummary};

@@ -259,6 +259,10 @@ impl Queue {
 
 /// What the queue does by itself.
 impl Queue {
+    pub fn obstacle(&self) -> Option<&str> {
+        self.post.obstacle.as_deref()
+    }
+
     pub fn sync(&mut self, serial: u64, now: Instant) -> Option<Sync> {
         let update = match &self.phase {
             Phase::Loading => None,

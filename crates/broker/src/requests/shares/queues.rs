@@ -31,6 +31,8 @@ pub struct Queues {
     by_letters: BTreeMap<u64, QueueId>,
     changed: BTreeSet<QueueId>,
     to_review: BTreeSet<QueueId>,
+    /// Those whose dead letters cannot be written.
+    hindered: BTreeSet<QueueId>,
     /// The members of the queues that have ended.
     orphans: Vec<Holder>,
     /// Numbers the queues, their syncs and their dead letters. So a sync is later than all that an earlier
@@ -46,6 +48,14 @@ impl Queues {
 
     pub fn has(&self, id: QueueId) -> bool {
         self.all.contains_key(&id)
+    }
+
+    /// Why the dead letters of one of the groups cannot be written, if any cannot.
+    pub fn obstacle(&self) -> Option<String> {
+        const LONGEST_GROUP_BYTES: usize = 255;
+        let queue = &self.all[self.hindered.first()?];
+        let group = &queue.group[..queue.group.floor_char_boundary(LONGEST_GROUP_BYTES)];
+        Some(format!("share group {group:?}: {}", queue.obstacle()?))
     }
 
     fn next_serial(&mut self) -> u64 {
@@ -67,6 +77,11 @@ impl Queues {
         self.taken_bytes = self.taken_bytes + queue.bytes_at_hand() - bytes;
         letters.and_then(|it| self.by_letters.remove(&it));
         self.by_letters.extend(queue.letters_sent().map(|it| (it, id)));
+        _ = if queue.obstacle().is_some() {
+            self.hindered.insert(id)
+        } else {
+            self.hindered.remove(&id)
+        };
         self.changed.extend(queue.has_changed.then_some(id));
         self.to_review.extend(std::mem::take(&mut queue.needs_review).then_some(id));
         // What is overdue stays so until the queue has been reviewed, and its sync sent.
@@ -122,6 +137,7 @@ impl Queues {
         }
         queue.letters_sent().and_then(|it| self.by_letters.remove(&it));
         self.taken_bytes -= queue.bytes_at_hand();
+        self.hindered.remove(&id);
         self.orphans.extend(queue.members);
         cx.out().cancel(queue.timer);
         queue.link.end(cx.out());

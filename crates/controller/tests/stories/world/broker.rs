@@ -169,6 +169,7 @@ impl Broker {
             set_aside: Vec::new(),
             unreachable: Vec::new(),
             tunnels: Vec::new(),
+            dead_letter_obstacle: None,
             unreached_controllers: Vec::new(),
             debts: Vec::new(),
             writes_held_for: self.writes_held_for,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use hawser_model::ProducerId;
 use hawser_model::text::escape_line;
-use hawser_protocol::peer::status_query::{GroupDetails, Rebalance};
+use hawser_protocol::peer::status_query::{Deliveries, GroupDetails, Rebalance, TopicLag};
 use serde::Serialize;
 
 use crate::commands::transaction;
@@ -22,6 +22,9 @@ pub struct Causes {
     last_rebalance: Option<Rebalance>,
     /// The oldest first.
     open_transactions: Vec<Holder>,
+    /// Why a share group's dead letters cannot be written.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    dead_letter_obstacles: Vec<String>,
     /// Why none of this is known, nor the lag in time.
     #[serde(skip_serializing_if = "Option::is_none")]
     causes_unknown: Option<String>,
@@ -68,8 +71,20 @@ impl Causes {
         }
         let mut open_transactions = Vec::from_iter(holders.into_values());
         open_transactions.sort_by_key(|it| std::cmp::Reverse(it.open_ms));
+        let obstacles =
+            lag.topics.into_iter().filter_map(|TopicLag { topic, deliveries, .. }| {
+                let Deliveries { waiting_letters, obstacle, .. } = deliveries?;
+                Some(format!("Of {topic}, {waiting_letters} {}", obstacle?))
+            });
+        let dead_letter_obstacles = obstacles.collect();
         let (rebalances, last_rebalance) = (lag.rebalances, lag.last_rebalance);
-        Self { rebalances, last_rebalance, open_transactions, causes_unknown: None }
+        Self {
+            rebalances,
+            last_rebalance,
+            open_transactions,
+            dead_letter_obstacles,
+            causes_unknown: None,
+        }
     }
 
     /// Each line ends in a line break.
@@ -94,6 +109,7 @@ impl Causes {
                 timeout.unwrap_or_default(),
             )
         }));
+        lines.extend(self.dead_letter_obstacles.iter().cloned());
         lines.iter().map(|line| escape_line(line) + "\n").collect()
     }
 }

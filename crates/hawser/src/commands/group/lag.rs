@@ -14,6 +14,8 @@ use crate::show;
 pub struct Report {
     pub group: String,
     pub state: String,
+    /// Its rows then have its start as `committed`, and any one of their readers as `member`.
+    is_share: bool,
     #[serde(flatten)]
     pub total: Total,
     pub members: Vec<Member>,
@@ -53,17 +55,23 @@ struct Row {
     lag: Option<i64>,
     /// How long ago the first unread record was appended.
     lag_ms: Option<u64>,
+    /// How many records the members of a share group hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    in_flight: Option<u64>,
     member: Option<String>,
 }
 
 impl Report {
     /// `None` if there is no such group.
     pub fn of(brokers: &mut Brokers, group: &Group) -> Result<Option<Self>> {
-        let Some(Membership { state, members, .. }) = group.membership(brokers)? else {
+        let Some(Membership { state, members, is_share }) = group.membership(brokers)? else {
             return Ok(None);
         };
         // The committed offsets are read before the end offsets, so that no lag comes out negative.
-        let mut committed = group.offsets(brokers)?;
+        let (mut committed, share_lags) = match is_share {
+            true => group.share_offsets(brokers).map(|it| (it.starts, it.lags))?,
+            false => (group.offsets(brokers)?, BTreeMap::new()),
+        };
         for topic in members.iter().flat_map(|member| member.partitions.keys()) {
             committed.entry(topic.clone()).or_default();
         }
@@ -71,10 +79,22 @@ impl Report {
         for (topic, offsets) in &committed {
             partitions.extend(rows(brokers, topic, offsets, &members));
         }
+        // A share group may have finished records after its start.
+        for row in partitions.iter_mut().filter(|row| is_share && row.committed.is_some()) {
+            row.lag = share_lags.get(&row.topic).and_then(|it| it.get(&row.partition)).copied();
+        }
         let lag = partitions.iter().map(|row| row.lag).sum::<Option<i64>>();
         let least_lag = lag.is_none().then(|| partitions.iter().filter_map(|row| row.lag).sum());
         let (group, total) = (group.0.to_owned(), Total { lag, least_lag });
-        Ok(Some(Self { group, state, total, members, partitions, causes: Causes::default() }))
+        Ok(Some(Self {
+            group,
+            state,
+            is_share,
+            total,
+            members,
+            partitions,
+            causes: Causes::default(),
+        }))
     }
 
     /// Adds what Kafka's protocol does not tell. Without the right to it, the rest still stands.
@@ -83,31 +103,65 @@ impl Report {
         let known = details.iter().flat_map(|it| &it.partitions);
         let known = BTreeMap::from_iter(known.map(|it| ((&it.topic, it.partition as i32), it)));
         for row in &mut self.partitions {
-            let lag_ms = known.get(&(&row.topic, row.partition)).and_then(|it| it.lag_ms);
-            row.lag_ms = if row.lag == Some(0) { Some(0) } else { lag_ms };
+            let known = known.get(&(&row.topic, row.partition));
+            row.lag_ms = if row.lag == Some(0) { Some(0) } else { known.and_then(|it| it.lag_ms) };
+            row.in_flight = known.and_then(|it| it.in_flight);
         }
         self.causes = Causes::of(target, details);
     }
 
     pub fn describe(&self) -> String {
         let Self { group, state, total, members, .. } = self;
-        let readers: BTreeMap<_, _> =
-            members.iter().map(|it| (&it.id, format!("{} at {}", it.client_id, it.host))).collect();
+        let (kind, table) =
+            if self.is_share { ("share group, ", self.share_table()) } else { ("", self.table()) };
+        let (members, causes) = (show::count(members.len(), "member"), self.causes.describe());
+        format!("{group}: {kind}{state}, {members}, total lag {total}\n{causes}\n{table}")
+    }
+
+    fn table(&self) -> String {
+        let readers =
+            self.members.iter().map(|it| (&it.id, format!("{} at {}", it.client_id, it.host)));
+        let readers = BTreeMap::from_iter(readers);
         let rows = self.partitions.iter().map(|row| {
-            let [committed, end, lag] = [row.committed, row.end, row.lag].map(show::list);
+            let [topic, partition, committed, end, lag, time] = row.cells();
             let reader = show::list(row.member.as_ref().map(|id| &readers[id]));
-            let time = show::list(row.lag_ms.map(show::milliseconds));
-            [row.topic.clone(), row.partition.to_string(), committed, end, lag, time, reader]
+            [topic, partition, committed, end, lag, time, reader]
         });
-        let table = show::table(
+        show::table(
             ["TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "OLDEST UNREAD", "CONSUMER"],
             rows,
-        );
-        format!(
-            "{group}: {state}, {}, total lag {total}\n{}\n{table}",
-            show::count(members.len(), "member"),
-            self.causes.describe(),
         )
+    }
+
+    fn share_table(&self) -> String {
+        let mut readers = BTreeMap::<_, usize>::new();
+        for (topic, indexes) in self.members.iter().flat_map(|it| &it.partitions) {
+            indexes.iter().for_each(|&index| *readers.entry((topic, index)).or_default() += 1);
+        }
+        let rows = self.partitions.iter().map(|row| {
+            let [topic, partition, start, end, lag, time] = row.cells();
+            let members = readers.get(&(&row.topic, row.partition)).unwrap_or(&0).to_string();
+            [topic, partition, start, end, lag, time, show::list(row.in_flight), members]
+        });
+        let headings = [
+            "TOPIC",
+            "PARTITION",
+            "START",
+            "END",
+            "LAG",
+            "OLDEST UNFINISHED",
+            "IN FLIGHT",
+            "MEMBERS",
+        ];
+        show::table(headings, rows)
+    }
+}
+
+impl Row {
+    fn cells(&self) -> [String; 6] {
+        let [committed, end, lag] = [self.committed, self.end, self.lag].map(show::list);
+        let time = show::list(self.lag_ms.map(show::milliseconds));
+        [self.topic.clone(), self.partition.to_string(), committed, end, lag, time]
     }
 }
 
@@ -130,7 +184,16 @@ fn rows(brokers: &mut Brokers, topic: &str, committed: &Offsets, members: &[Memb
         let next = committed.or(start.filter(|_| start == end));
         let lag = end.zip(next).map(|(end, next)| (end - next).max(0));
         let member = assigned.get(&partition).copied().cloned();
-        Row { topic: topic.to_owned(), partition, committed, end, lag, lag_ms: None, member }
+        Row {
+            topic: topic.to_owned(),
+            partition,
+            committed,
+            end,
+            lag,
+            lag_ms: None,
+            in_flight: None,
+            member,
+        }
     });
     rows.collect()
 }

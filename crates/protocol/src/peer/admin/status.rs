@@ -23,6 +23,9 @@ pub struct Status {
     /// The running brokers that can admit no token, since they have none of the issuer's keys.
     #[serde(default)]
     pub brokers_without_keys: Vec<NodeId>,
+    /// Why share groups' dead letters wait. Each running broker gives at most one reason.
+    #[serde(default)]
+    pub dead_letter_obstacles: std::collections::BTreeSet<String>,
     /// Each mirror that has [complaints](hawser_model::mirroring::complaints).
     #[serde(default)]
     pub troubled_mirrors: Vec<(String, Vec<String>)>,
@@ -294,6 +297,7 @@ hawser_format::schema! {
         68 spare_brokers: Vec<NodeId> [since 6, ignorable],
         70 removals: Vec<Removal> [optional],
         75 uploads: Vec<(NodeId, UploadLag)> [optional],
+        77 dead_letter_obstacles: std::collections::BTreeSet<String> [since 6, ignorable],
     }
     struct OfflineCause { 0 partitions: u32, 1 text: String, 2 resume: Option<Resume> }
     struct SetAsideRecords {

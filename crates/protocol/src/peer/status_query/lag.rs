@@ -54,6 +54,19 @@ pub struct TopicLag {
     pub lag_ms: Option<u64>,
     /// The age of the oldest transaction that is open ahead of the group, if any is known.
     pub open_transaction_ms: Option<u64>,
+    /// Only a share group has this.
+    pub deliveries: Option<Deliveries>,
+}
+
+/// What a share group is doing in one topic. Both counts are a part of its lag.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deliveries {
+    /// How many records its members hold.
+    pub in_flight: u64,
+    /// How many dead letters have yet to be written.
+    pub waiting_letters: u64,
+    /// Why some of those cannot be.
+    pub obstacle: Option<String>,
 }
 
 /// One group's lag, with a row for each partition.
@@ -71,12 +84,15 @@ pub struct GroupDetails {
 pub struct PartitionLag {
     pub topic: String,
     pub partition: u32,
+    /// Of a share group, the first unfinished offset.
     pub committed: Option<Offset>,
     pub end: Option<Offset>,
     pub lag: Option<u64>,
     /// How long ago the first unread record was appended, whatever its own timestamp says.
     pub lag_ms: Option<u64>,
     pub open_transaction: Option<Obstruction>,
+    /// How many records the members of a share group hold.
+    pub in_flight: Option<u64>,
 }
 
 /// An open transaction that a `read_committed` consumer of the group cannot pass.
@@ -147,11 +163,13 @@ hawser_format::schema! {
         5 rebalances: BTreeMap<String, u64> [since 6, ignorable],
         6 last_rebalance: Option<Rebalance> [since 6, ignorable],
     }
+    struct Deliveries { 0 in_flight: u64, 1 waiting_letters: u64, 2 obstacle: Option<String> }
     struct Rebalance { 0 at: Timestamp, 1 reason: String, 2 words: String }
     struct TopicLag {
         0 topic: String, 1 partitions: u32, 2 unmeasured: u32, 3 records: u64, 4 worst_records: u64,
         5 expired: u64 [since 5, ignorable],
         6 lag_ms: Option<u64> [since 6, ignorable],
         7 open_transaction_ms: Option<u64> [since 6, ignorable],
+        8 deliveries: Option<Deliveries> [since 6, ignorable],
     }
 }
