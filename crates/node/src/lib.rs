@@ -55,6 +55,7 @@ mod peers;
 mod preflight;
 mod process;
 mod relay;
+mod rest;
 mod secrets;
 mod shortage;
 mod socket;

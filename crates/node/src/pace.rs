@@ -30,9 +30,9 @@ use hawser_protocol::peer::Channel;
 use parking_lot::Mutex;
 use tokio::task::yield_now;
 
-use crate::clock;
 use crate::config::ProcessSettings;
 use crate::mailbox::Mailbox;
+use crate::{clock, rest};
 
 /// There is a crowd if this many connections send requests within one [`WINDOW`].
 const CROWD: usize = 48;
@@ -102,7 +102,9 @@ fn next_multiple(period: Duration, phase: Duration) -> Instant {
 }
 
 pub fn sleep_until(time: Instant) {
+    rest::begin();
     std::thread::sleep(time - clock::instant());
+    rest::end();
 }
 
 impl Pace {

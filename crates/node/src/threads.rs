@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::pace::{Timetable, sleep_until};
+use crate::rest;
 use crate::shortage;
 
 /// The stack size for threads of which a node may have dozens.
@@ -57,7 +58,7 @@ pub fn spawn_pool(name: &str, most: usize) -> Result<Handle> {
 
 /// An event loop for the calling thread.
 pub fn event_loop() -> Result<Runtime> {
-    build(&mut Builder::new_current_thread())
+    build(Builder::new_current_thread().on_thread_park(rest::begin).on_thread_unpark(rest::end))
 }
 
 /// Up to `most` threads that share their tasks.
@@ -105,8 +106,14 @@ pub fn spawn_background_event_loop(name: &str, haste: Arc<Notify>) -> Result<Han
 pub fn spawn_resting_event_loop(name: &str, timetable: Timetable) -> Result<Handle> {
     thread_local!(static NEXT_RELAY: Cell<Instant> = Cell::default());
     let mut builder = Builder::new_current_thread();
-    builder.on_thread_unpark(move || NEXT_RELAY.set(timetable.next_relay()));
-    builder.on_thread_park(|| sleep_until(NEXT_RELAY.get()));
+    builder.on_thread_unpark(move || {
+        rest::end();
+        NEXT_RELAY.set(timetable.next_relay());
+    });
+    builder.on_thread_park(|| {
+        sleep_until(NEXT_RELAY.get());
+        rest::begin();
+    });
     run_apart(name, build(&mut builder)?)
 }
 
@@ -136,6 +143,24 @@ fn run_apart(name: &str, runtime: Runtime) -> Result<Handle> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_event_loop_rests_while_it_waits_for_work_and_not_while_a_task_holds_it() {
+        const PAUSE: Duration = Duration::from_millis(20);
+        let resting = spawn_resting_event_loop("test", Timetable::default());
+        for thread in [spawn_event_loop("test").unwrap(), resting.unwrap()] {
+            let story = thread.spawn(async {
+                let start = rest::total();
+                std::thread::sleep(PAUSE);
+                assert_eq!(rest::total(), start);
+                while rest::total() - start < PAUSE {
+                    tokio::time::sleep(PAUSE).await;
+                }
+            });
+            let here = event_loop().unwrap();
+            here.block_on(async { timeout(1000 * PAUSE, story).await }).unwrap().unwrap();
+        }
+    }
 
     #[test]
     fn only_a_background_thread_gives_way_to_others() {

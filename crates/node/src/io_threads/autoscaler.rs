@@ -1,7 +1,7 @@
 //! Decides how many network threads the load calls for, and whether they serve the links too.
 //!
-//! It goes by the CPU time that the threads get, not by how much work waits for them. So a machine
-//! with no core to spare never adds threads, which could only slow it further.
+//! It goes by how much of the time the threads are busy, which includes waiting for a core that is
+//! shared. But a machine with no core to spare never adds threads, which could only slow it further.
 //!
 //! # Invariant
 //!
@@ -15,7 +15,15 @@ const EASY: f64 = 0.65;
 /// How many reviews in a row must find the load that low before a thread is removed.
 const EASY_REVIEWS: u32 = 10;
 
-/// CPU use, in cores.
+/// A thread that computes for less of the time that it is busy lacks cores, and not helpers.
+const LEAST_COMPUTING: f64 = 0.5;
+
+/// A thread's load, from the parts of the time for which it computed and was busy.
+pub fn load_of(computed: f64, busy: f64) -> f64 {
+    busy.min(computed / LEAST_COMPUTING).max(computed)
+}
+
+/// In threads that are busy all the time.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     pub home: f64,
@@ -128,6 +136,16 @@ mod tests {
 
         let afterwards = threads(offer(&mut autoscaler, [0.1, 0.1, 0.0]));
         assert_eq!((afterwards[5], afterwards[99]), (3, 0));
+    }
+
+    #[test]
+    fn a_thread_that_never_rests_gets_help_if_it_has_half_a_core_and_not_if_it_has_a_quarter() {
+        let helpers = |computed, busy| {
+            Autoscaler::new(3)
+                .review(Load { home: load_of(computed, busy), network: 0.0 })
+                .network_threads
+        };
+        assert_eq!([helpers(0.55, 0.95), helpers(0.55, 0.7), helpers(0.25, 1.0)], [1, 0, 0]);
     }
 
     #[test]
