@@ -2,6 +2,7 @@
 //! will use.
 
 use hawser_model::metadata::Partition;
+use hawser_protocol::batch::Packer;
 use hawser_protocol::kafka::produce::PartitionData;
 use hawser_protocol::kafka::{Request, RequestBody};
 use hawser_replication::prefetch;
@@ -24,6 +25,8 @@ pub fn written_by(event: &Event) -> &[PartitionData] {
 pub fn prefetch_for(connections: &Connections, view: &View, replicas: &Replicas, events: &[Event]) {
     let batches = events.iter().flat_map(written_by).take(PREFETCHED);
     batches.clone().for_each(prefetch);
+    let bodies = batches.clone().flat_map(|it| &it.batch).map(|it| &it.body[..]);
+    bodies.filter(|it| Packer::takes(it)).for_each(prefetch);
     for event in events {
         if let Event::Request { id, .. } = event {
             connections.prefetch(id.connection);
