@@ -16,14 +16,6 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
-/// Like [`prefetch`], for a value that may be gone.
-#[inline]
-pub fn prefetch_at<T>(value: *const T) {
-    // A shared value's counts lie just before it.
-    const COUNTS_BYTES: usize = 2 * size_of::<usize>();
-    prefetch_bytes(value.cast::<u8>().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + size_of::<T>());
-}
-
 /// Begins to fetch the room for a list's next item.
 #[inline]
 pub fn prefetch_next<T>(items: &[T]) {

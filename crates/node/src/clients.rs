@@ -192,7 +192,6 @@ impl Clients {
         let serving = poll_fn(move |context| {
             prefetch(shared);
             prefetch(&*serving);
-            shared.prefetch_parts();
             serving.as_mut().poll(context)
         });
         if eviction.or(serving).await.is_none() {

@@ -11,20 +11,7 @@ thread_local! {
     static TOTAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-#[allow(unsafe_code)]
-fn slice() {
-    thread_local!(static DONE: Cell<bool> = const { Cell::new(false) });
-    if *crate::io_threads::X & 8 != 0 && !DONE.replace(true) {
-        let thread = std::thread::current();
-        let name = thread.name().unwrap_or_default();
-        let us: u64 = if name.starts_with("journal") { 100 } else if name == "broker" { 400 } else { return };
-        let attr: [u64; 6] = [48, 0, 0, us * 1000, 0, 0];
-        unsafe { nix::libc::syscall(nix::libc::SYS_sched_setattr, 0, attr.as_ptr(), 0) };
-    }
-}
-
 pub fn begin() {
-    slice();
     SINCE.set(Some(Instant::now()));
 }
 

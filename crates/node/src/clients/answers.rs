@@ -64,7 +64,6 @@ impl Outbox {
 
     pub fn put(&mut self, id: RequestId, response: Response) {
         match self.clients.io_threads.thread_for(Served::Client(id.connection.0)) {
-            _ if *crate::io_threads::X & 2 != 0 && matches!(response, Response::Produce(_)) => self.staying.push((id, response)),
             IoThread::Home => self.staying.push((id, response)),
             IoThread::Network(index) => {
                 self.crossing.resize_with(self.crossing.len().max(index + 1), Vec::new);
@@ -186,7 +185,7 @@ impl Clients {
         answers.iter().for_each(|(id, _)| prefetch(&*all[&id.connection]));
         let pipelines = Vec::from_iter(answers.iter().map(|it| Arc::clone(&all[&it.0.connection])));
         drop(all);
-        pipelines.iter().for_each(|it| it.prefetch_parts());
+        pipelines.iter().for_each(|it| it.prefetch_next_slot());
 
         let (now, mut times) = (std::time::Instant::now(), Vec::with_capacity(answers.len()));
         for ((id, mut response), pipeline) in answers.into_iter().zip(&pipelines) {

@@ -8,9 +8,7 @@
 
 mod progress;
 
-use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -128,16 +126,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
 
     /// Returns once the next frame's length has come.
     pub async fn begun(&mut self) -> io::Result<()> {
-        while self.unread.len() < LENGTH_BYTES {
-            let mut read = pin!(socket::read_little(&mut self.socket, &mut self.unread));
-            // The system call hides the wait for this memory.
-            poll_fn(|context| {
-                self.seat.prefetch();
-                read.as_mut().poll(context)
-            })
-            .await?;
-        }
-        Ok(())
+        self.fill(LENGTH_BYTES).await
     }
 
     /// Whether the next frame is known to be larger than a request may be.

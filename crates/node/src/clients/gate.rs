@@ -95,10 +95,6 @@ impl Gate {
 }
 
 impl Seat {
-    pub fn prefetch(&self) {
-        hawser_broker::prefetch(&*self.0);
-    }
-
     pub fn try_enter(&self, demand: Demand) -> Option<Pass> {
         let ((gate, account), now) = (&*self.0, clock::instant());
         let passed = gate.bypass.try_admit(demand, &mut account.lock(), now);

@@ -16,7 +16,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_model::prefetch::{prefetch, prefetch_next};
+use hawser_broker::prefetch;
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Header, Response, must_await};
 use parking_lot::Mutex;
@@ -163,7 +163,6 @@ impl Pipeline {
         state.slots[(serial - state.first) as usize].header.version
     }
 
-<<<<<<< HEAD
     /// How long a request that has not been answered waited to be admitted, and how long it has since.
     pub fn waits_of(&self, serial: u64) -> [Duration; 2] {
         let state = self.state.lock();
@@ -175,15 +174,6 @@ impl Pipeline {
     /// Begins to fetch the memory that an answer will touch. The pipeline itself should be in the cache.
     pub fn prefetch_next_slot(&self) {
         self.state.lock().slots.front().into_iter().for_each(prefetch);
-=======
-    /// Begins to fetch the memory that a request or an answer will touch.
-    pub fn prefetch_parts(&self) {
-        self.presence.prefetch();
-        let state = self.state.lock();
-        let (slots, _) = state.slots.as_slices();
-        slots.first().into_iter().for_each(prefetch);
-        prefetch_next(slots);
->>>>>>> 8d278c6d (Prefetch the parts of a connection before its read)
     }
 
     /// Returns the type of the request, and when it went to the broker. The response waits for

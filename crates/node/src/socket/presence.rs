@@ -57,10 +57,6 @@ impl Presence {
         Self(Arc::downgrade(&socket.0))
     }
 
-    pub fn prefetch(&self) {
-        hawser_model::prefetch::prefetch_at(self.0.as_ptr());
-    }
-
     /// Whether no news has come that the client has closed the connection, even behind unread bytes.
     pub fn seems_open(&self) -> bool {
         self.info().is_some()
