@@ -88,7 +88,9 @@ impl Unread {
                 return Ok((body.len(), Some(held.ok_or(OverBudget)?)));
             }
             Response::Encoded(body) => body.len(),
-            Response::ShareFetch(fetch) => fetch.record_bytes(),
+            Response::ShareFetch(fetch) => {
+                size_of_val(&fetch.partitions[..]) + fetch.record_bytes()
+            }
             Response::Produce(produce) => produce.memory_bytes(),
             _ => 0,
         };

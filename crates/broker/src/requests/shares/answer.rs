@@ -5,6 +5,7 @@
 //! If a queue cannot be stored, its records are taken back at no cost in attempts. Its acknowledgements get an
 //! error that leaves open whether they took effect.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_protocol::kafka::messages::{
@@ -33,14 +34,14 @@ pub struct Answer {
     is_fetch: bool,
     holder: Holder,
     response: share_fetch::Response,
-    /// In the order of their keys.
-    rows: Vec<Row>,
+    rows: BTreeMap<Key, Row>,
+    /// The row of each wait.
+    waits: Vec<Key>,
     pause: Duration,
 }
 
 #[derive(Debug)]
 struct Row {
-    key: Key,
     result: PartitionResult,
     /// The queue that must be stored first.
     queue: Option<QueueId>,
@@ -49,9 +50,10 @@ struct Row {
 
 impl Answer {
     pub(super) fn new(call: &Call) -> Self {
-        let (response, rows, pause) = Default::default();
+        let (response, rows, waits, pause) = Default::default();
         let &Call { id, listener, is_fetch, .. } = call;
-        let mut answer = Self { id, listener, is_fetch, holder: Holder(0), response, rows, pause };
+        let mut answer =
+            Self { id, listener, is_fetch, holder: Holder(0), response, rows, waits, pause };
         call.partitions.iter().filter(|_| !is_fetch).for_each(|it| _ = answer.row(it.0));
         answer
     }
@@ -68,7 +70,7 @@ impl Answer {
     pub(super) fn refuse(mut self, failure: Failure, wish: Option<Wish>) -> Self {
         let is_held = failure.0 == ErrorCode::ShareSessionLimitReached;
         self.pause = wish.filter(|_| is_held).map_or(Duration::ZERO, |it| it.wait);
-        (self.response.error, self.rows) = (Some(failure), Vec::new());
+        (self.response.error, self.rows) = (Some(failure), BTreeMap::new());
         self
     }
 
@@ -77,12 +79,10 @@ impl Answer {
     }
 
     fn row(&mut self, key: Key) -> &mut Row {
-        let place = self.rows.binary_search_by_key(&key, |it| it.key).unwrap_or_else(|place| {
+        self.rows.entry(key).or_insert_with(|| {
             let result = PartitionResult::new(TopicRef::Id(key.0), key.1);
-            self.rows.insert(place, Row { key, result, queue: None, has_acknowledged: false });
-            place
-        });
-        &mut self.rows[place]
+            Row { result, queue: None, has_acknowledged: false }
+        })
     }
 
     pub(super) fn note_acknowledgement(
@@ -114,13 +114,14 @@ impl Answer {
         out.push(Effect::Respond { id: self.id, response: self.into_response() });
     }
 
-    pub fn begin(self, cx: &mut Context, shares: &mut Shares) -> Progress<Self> {
+    pub fn begin(mut self, cx: &mut Context, shares: &mut Shares) -> Progress<Self> {
         if !self.pause.is_zero() {
             cx.sleep(0, self.pause);
         }
-        for (place, row) in self.rows.iter().enumerate() {
+        for (&key, row) in &self.rows {
             if let Some(queue) = row.queue {
-                let waiter = cx.begin_wait(place);
+                let waiter = cx.begin_wait(self.waits.len());
+                self.waits.push(key);
                 shares.queues.await_storing(cx, queue, waiter);
             }
         }
@@ -135,7 +136,7 @@ impl Answer {
         outcome: Outcome,
     ) -> Progress<Self> {
         if let Outcome::Released(Err(code)) = outcome {
-            let row = &mut self.rows[place];
+            let row = self.rows.get_mut(&self.waits[place]).expect("a row stays");
             let (queue, result) = (row.queue.expect("it has waited for one"), &mut row.result);
             shares.queues.undo(cx, queue, self.holder, &std::mem::take(&mut result.acquired));
             result.batches.clear();
@@ -151,14 +152,14 @@ impl Answer {
 
     fn complete(self, cx: &Context) -> Progress<Self> {
         cx.complete(self, |it| {
-            let bytes = it.rows.iter().map(|row| row.result.size()).sum();
+            let bytes = it.rows.values().map(|row| row.result.size()).sum();
             cx.replicas().served.note_response(Locality::Unknown, bytes);
             it.into_response()
         })
     }
 
     fn into_response(self) -> Response {
-        let partitions = self.rows.into_iter().map(|it| it.result).collect();
+        let partitions = self.rows.into_values().map(|it| it.result).collect();
         let response = share_fetch::Response { partitions, ..self.response };
         if self.is_fetch { response.into() } else { acknowledgement(&response).into() }
     }

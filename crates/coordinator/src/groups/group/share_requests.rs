@@ -30,7 +30,7 @@ impl Group {
                 .share()
                 .and_then(|it| it.subscribed().get(&partition.topic).copied());
             let snapshot = sync.update.as_ref().map(|it| &it.snapshot);
-            self.admit_work(scope, snapshot.map_or(0, |it| it.bytes())).ok()?;
+            self.admit_work(scope, scope.group.len() + snapshot.map_or(0, |it| it.bytes())).ok()?;
             let charge = self.share_states.charge_for(partition, snapshot);
             let verdict =
                 match charge.is_new && subscribed.is_none() || self.fits_budget(scope, charge) {
