@@ -75,7 +75,7 @@ pub struct Settings {
     pub auto_create_topics: bool,
     /// Whether share groups are served, once the cluster's feature level allows them. That lets
     /// Kafka's share consumers run. It is off until they have passed all their checks, so turn it on
-    /// only to test them, and then on every broker. See journal/share-membership.md.
+    /// only to test them, and then on every broker. See journal/share-delivery.md.
     pub share_groups: bool,
     pub heartbeat_interval: Duration,
     /// How far a disk or a follower may be behind with its work before it counts as failed.

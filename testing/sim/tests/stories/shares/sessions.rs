@@ -113,3 +113,21 @@ fn one_held_record_stops_the_others_a_span_further_on() {
     ann.say(&mut sim, ACCEPT, [0]).unwrap();
     assert_eq!((bob.drain(&mut sim).len(), progress(&mut sim, jobs)), (109, (110, 0)));
 }
+
+#[test]
+fn a_session_may_list_as_many_partitions_as_the_limit_and_no_more() {
+    let (mut sim, jobs, _) = depot(&[], &[]);
+    let mut ann = Worker::at(&mut sim, A, "ann", jobs);
+    let listing = |ann: &Worker, count| {
+        let mut request = ann.next.clone().with_share_session_epoch(0);
+        let each = (1..=count).map(|it| FetchPartition::default().with_partition_index(it));
+        request.topics[0].partitions = each.collect();
+        request
+    };
+    let refusal = ann.call(&mut sim, &listing(&ann, 100_001)).err();
+    assert_eq!(refusal, Some(ErrorCode::ShareSessionLimitReached));
+    let rows = ann.call(&mut sim, &listing(&ann, 100_000)).unwrap().responses.remove(0).partitions;
+    let unknown =
+        rows.iter().filter(|it| it.error_code == ErrorCode::UnknownTopicOrPartition.code());
+    assert_eq!(unknown.count(), 100_000);
+}

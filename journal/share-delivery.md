@@ -1,0 +1,62 @@
+# Share groups: delivery, its state, and dead letters
+
+Kafka's share groups were the largest thing that its users could not do here. [The judge](share-judge.md) came first. The manual is [docs/share-groups.md](../docs/share-groups.md).
+Where an option has no figure, it was only argued, and not built.
+
+## Where the state lives
+
+| option | verdict |
+|---|---|
+| A third coordinator over `__share_group_state`, as in Kafka | It spreads one group's writes over brokers. But a reset, a deletion and a description then span two coordinators, and several of Kafka's bugs lie there (a late initialisation, a reset that keeps its epoch, no lag after a reset). It also takes a third internal topic, whose name a user may have |
+| In the partition's own log | It saves a hop, but takes offsets from consumers, and cannot be written in a mirror's copy |
+| **In the group's own coordinator** | Chosen. A reset is one entry of the log that also says that the group is empty. Loading, failover, compaction and the memory budget come for nothing. One group's state goes through one broker: a record for each partition and step |
+
+Each record is a whole snapshot. Changes would be smaller only for a badly fragmented span (4,000 stretches at worst), and would need an order and a base. With snapshots any answer covers all earlier
+syncs, so they are pipelined and repeated freely, and compaction alone bounds the log.
+
+## One wait
+
+A deposed leader must not deliver a record that its successor has seen accepted, and a leader must not go on from a state that has been reset. The first plan had three mechanisms: a confirmation
+by the followers for deliveries, a commit for acknowledgements, and a check when a member joins. Now every response that delivers or acknowledges waits for one sync, which the coordinator fences by leader epoch and state epoch.
+A busy member's fetch carries acknowledgements anyway, so this costs it nothing. A fetch without any pays a round trip to the coordinator and its followers, but no fsync, since an equal snapshot is not written.
+The price is that a group delivers nothing while it has no coordinator.
+
+A request that acknowledges does not wait for records. So its answer is never held behind a long poll, and no waiting request has anything to lose.
+
+## Reading
+
+Reading for each request, as Fetch does, would have fifty members read the same megabyte, and acquire in a later step than they chose in. So each queue keeps a few stretches of the log at hand, sifted by Fetch's own code,
+and reads ahead. Acquiring is then synchronous, and a slow object store looks like a log without new records.
+
+## Why all members get work
+
+The lock limit bounds the span from the first unfinished offset. With the defaults, four fetches of 500 take it all. Lifting the span would break the bound that users set, and let the state grow.
+So the members that fetch from a partition divide two thirds of it, and a batch is split only if its rest exceeds a member's share. Two thirds is a guess, and no other fraction was timed.
+
+## Dead letters
+
+They are a list in the snapshot, beside the ranges, and not a state of the range as in Kafka. So they outlast a reset. A letter is sent only after the snapshot that lists it is committed: otherwise a new leader could
+deliver the record again, and a job that is then accepted would have a letter. A coordinator reminds leaders of waiting letters, since a leader that no member fetches from loads nothing.
+
+## Mirrors
+
+Only a start can be read through Kafka's protocol. It is copied and compared as an offset without metadata, so the promotion's checks needed no change. The start that a coordinator tells stays at a record whose
+letter waits, or a promotion would lose that letter. Group configs are compared and not copied: to follow them, the mirror would need a record of which are its own.
+
+## Figures
+
+`cargo run --release -p hawser-clients --bin share_rows`: three brokers, six partitions, a backlog of 1 KB records, Java's consumer with its defaults.
+
+No quiet machine has timed the rows yet.
+
+## Wrong guesses
+
+- A timer was set again for a deadline that had passed, before the queue had been reviewed. The first run on real processes never left that step.
+- Reads from the object store were assumed to bring their aborted transactions for any reader, but did so only for a Fetch. Under `read_committed` a group never got past tiered records. The judge found that in the simulator; my story had the other isolation level.
+- [A letter was held to its topic's size limit](bugs/dead-letter-outgrew-its-topic.md), headers and all.
+- An acknowledgement wholly beyond the acquired records gets `INVALID_REQUEST` from Kafka, and not `INVALID_RECORD_STATE`.
+- The first benchmark started a JVM for each run of two seconds, and timed its compiler.
+
+Kafka 4.4.0, asked the same at the wire, delivered from its old state after a reset, in the one run that asked. That question is therefore not in `share_groups::answers::are_kafkas`.
+
+Eight faults were planted together (no wait for the store, no check at a join, aborted records delivered, no rotation of partitions or of members, a session tied to its first connection, letters forgotten at a load, no reminders). They failed 13 of the 26 stories.
