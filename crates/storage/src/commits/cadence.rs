@@ -35,10 +35,11 @@ const LONGEST_HOLD: Duration = Duration::from_secs(192);
 /// Then it shrinks by this factor in each interval, until it is too short to matter.
 const SHRINKING: f64 = 0.92;
 const SHORTEST: Duration = Duration::from_micros(250);
-/// Group commits of this size are not spaced further, since their bytes outweigh their operations.
-const AMPLE_COMMIT_BYTES: f64 = 400e3;
+/// Group commits of this size are not spaced further. On a cloud volume their operations, of which a new file takes
+/// ten or more, then cost half as much as their bytes.
+const AMPLE_COMMIT_BYTES: f64 = 1e6;
 /// Background work counts so many times its bytes in the blame for a stall, since the pacer answers those too.
-const BACKGROUND_BLAME: u64 = 3;
+const BACKGROUND_BLAME: u64 = 8;
 /// It is busy if it has moved this much in an interval.
 const BUSY_BYTES: u64 = 2_000_000;
 
@@ -244,6 +245,54 @@ mod tests {
         for (commits, most_ms) in [(7, 28), (10, 20), (37, 7), (75, 4)] {
             let waits = waits(20..300, 50, capped(commits));
             assert!(per_mille(&waits, 995) <= most_ms * MS, "{:?}", per_mille(&waits, 995));
+        }
+    }
+
+    /// The waits of five minutes on a cloud volume, which is given `mb_per_s` and saves up one refill. A commit takes
+    /// `operations`, and 4 KiB for each beyond two. A checkpoint follows each 64 MiB, and the machine pauses now and then.
+    fn on_cloud_volume(mb_per_s: f64, operations: f64, seed: u64) -> Vec<Duration> {
+        const REFILL: [f64; 2] = [300.0, 13.1e6];
+        let (mut cadence, mut waits) = (Cadence::default(), Vec::new());
+        let (mut random, mut bucket) = (SmallRng::seed_from_u64(seed), REFILL);
+        let (mut now_ms, mut written_ms, mut period, mut file_bytes) = (2_u64, 0, 0, 0.0);
+        while now_ms < 300_000 {
+            let gathered_ms = (now_ms - written_ms).min(35);
+            let payload = gathered_ms as f64 * mb_per_s * 1e3 * random.random_range(0.9..1.1);
+            let bytes = payload + 4096.0 * (operations - 2.0);
+            file_bytes += payload;
+            let sealing =
+                if file_bytes > 67e6 { replace(&mut file_bytes, 0.0) / 40.0 } else { 0.0 };
+            let mut owed = [operations + sealing / 30e3, bytes + sealing];
+            let pause_ms = if random.random_bool(0.001) { random.random_range(5..40) } else { 0 };
+            let mut end_ms = now_ms + 1 + pause_ms;
+            loop {
+                for (left, (owed, refill)) in bucket.iter_mut().zip(owed.iter_mut().zip(REFILL)) {
+                    *left = if end_ms / 100 > period { left.min(refill) + refill } else { *left };
+                    let paid = owed.min(*left);
+                    (*left, *owed) = (*left - paid, *owed - paid);
+                }
+                period = end_ms / 100;
+                if owed == [0.0; 2] {
+                    break;
+                }
+                end_ms = (period + 1) * 100;
+            }
+            let (began_at, took) = (Instant::new(now_ms * 1000), MS * (end_ms - now_ms) as u32);
+            cadence.note_commit(Commit { bytes: payload as u64, ..commit(began_at, took, 50) });
+            waits
+                .extend((written_ms..written_ms + gathered_ms).map(|it| MS * (end_ms - it) as u32));
+            written_ms += gathered_ms;
+            now_ms = cadence.next_at.get().div_ceil(1000).max(end_ms).max(now_ms / 2 * 2 + 2);
+        }
+        waits.sort_unstable();
+        waits
+    }
+
+    #[test]
+    fn a_volume_that_is_close_to_its_bandwidth_is_kept_well_below_its_operations() {
+        for (operations, seed) in [4.0, 9.0, 11.0, 13.0].into_iter().zip(0..) {
+            let p99 = per_mille(&on_cloud_volume(108.0, operations, seed), 990);
+            assert!(p99 <= 15 * MS, "{operations}: {p99:?}");
         }
     }
 
