@@ -1,6 +1,6 @@
 # One clock for a write
 
-2027-01-10. Current. It replaces the rests of [threads.md](threads.md#resting-between-rounds) and [network-threads.md](network-threads.md#journals-rest-too), and narrows the zeros of [two-fsyncs.md](two-fsyncs.md#zeros-ahead).
+2027-01-10. Current, but [one-device.md](one-device.md) corrects what limits the device, and adds a budget for each. It replaces the rests of [threads.md](threads.md#resting-between-rounds) and [network-threads.md](network-threads.md#journals-rest-too), and narrows the zeros of [two-fsyncs.md](two-fsyncs.md#zeros-ahead).
 
 **The problem.** A write passed four sleeping rounds and the journal's own rest, each on a clock of its own. Sealing a file held writes for six fsyncs, and the device was sent 1.8 to 3 bytes for each byte stored.
 
@@ -90,7 +90,7 @@ These were reasoned about, and not built:
 **Sealing.** Maintenance makes the next file as a *draft*, once the open one is three quarters full or two ticks from its age, and erases the sealed one afterwards. Writes wait for two renames and three fsyncs, where they waited for an allocation, a truncation and six or seven.
 The draft has a name of its own, so that nothing takes it for the journal's newest file. A disk that is short of space does it all in line, as before. A busy disk also keeps as many freed files as it has lately used, since retention frees them in bursts. None of this was timed by itself.
 
-**Checkpoints.** For 35,000 segments in 60,000 files, the survey took 30 to 36 ms and the encoding 25 to 34, both under the lock that a group commit needs. Now only a copy is made there, in 7 (busy, and barely optimised). **The survey of maintenance's tick still holds that lock.** `Catalog::snapshot` would serve it too.
+**Checkpoints.** For 35,000 segments in 60,000 files, the survey took 30 to 36 ms and the encoding 25 to 34, both under the lock that a group commit needs. Now only a copy is made there, in 7 (busy, and barely optimised). The tick's survey [has since left that lock too](checkpoints-in-chunks.md).
 
 **Spacing.** The old rule took any three stalled intervals for a cap on operations, and widened the spacing again at each such run. A model shows what that does on a machine that merely pauses. Now a spacing is on trial for a second, and one that helps is kept for up to three minutes.
 

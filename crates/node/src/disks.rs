@@ -34,11 +34,13 @@ use crate::api::{DiskHealth, DiskPhase};
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::pace::{Timetable, sleep_until};
+use crate::pace::{Seat, Timetable, sleep_until};
 use crate::{clock, process, shortage, threads};
 
 /// A look at a path that has taken this long, and is overtaken by a later one, hangs in another folder.
 const LOOK_HANGS_AFTER: Duration = Duration::from_secs(2);
+/// A disk counts those that share its device this often.
+const SEAT_LASTS: Duration = Duration::from_secs(1);
 const REPLACED: &str = "another disk has taken its path";
 
 pub struct Disks {
@@ -359,8 +361,13 @@ impl Disks {
         work_queue: WorkQueue,
     ) -> Option<String> {
         let (mut completions, mut failure) = (Vec::new(), None);
+        let (mut seat, mut seated_at) = (self.seat_of(slot), clock::instant());
         loop {
-            let (now, next_beat) = (clock::now(), self.timetable.next_beat());
+            let now = clock::now();
+            if now.instant - seated_at > SEAT_LASTS {
+                (seat, seated_at) = (self.seat_of(slot), now.instant);
+            }
+            let next_beat = self.timetable.next_beat(seat);
             let worked = work(&disk, work_queue, now, &mut completions);
             let has_fsynced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
             for completion in &completions {
@@ -378,6 +385,17 @@ impl Disks {
                 return failure;
             }
         }
+    }
+
+    /// Among the open disks of its file system. One in memory has none, and sits alone.
+    fn seat_of(&self, slot: DiskSlot) -> Seat {
+        let (sessions, own) = (self.sessions.lock(), slot.0 as usize);
+        let device =
+            |it: &DiskSession| it.identity.filter(|_| it.phase == DiskPhase::Open).map(|it| it.0);
+        let shares =
+            |it: &&DiskSession| device(it).is_some() && device(it) == device(&sessions[own]);
+        let count = |sessions: &[DiskSession]| sessions.iter().filter(shares).count() as u32;
+        Seat { number: count(&sessions[..own]), disks: count(&sessions).max(1) }
     }
 
     fn give_up(&self, slot: DiskSlot, reason: String) {

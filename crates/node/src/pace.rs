@@ -9,6 +9,9 @@
 //! | each *look*, between rounds | It takes only what its peers have sent, and so stores their batches and answers its clients |
 //! | each *beat*, just after a look | Its disks begin a group commit, unless they are still in the last |
 //!
+//! The beat is a budget for each device. Disks that are folders of one take turns, so that it begins one group commit
+//! in each half of a beat, and each of them waits for longer. `journal/one-device.md` has what that gains.
+//!
 //! All fall on multiples of their lengths in the time of day. So brokers whose clocks agree send
 //! together, and what one sends in a round is taken in the next look of the others. In between the threads
 //! sleep, and what arrives wakes nobody.
@@ -43,6 +46,8 @@ const WINDOW: Duration = Duration::from_millis(100);
 /// were sent live replication traffic in the last window.
 const PEERS_PER_INTERVAL: usize = 3;
 const MAX_INTERVALS: usize = 8;
+/// Any further disks of a device share these turns.
+const MOST_TURNS: u32 = 4;
 
 /// The timetable, for the threads that follow it.
 #[derive(Clone, Default)]
@@ -55,8 +60,17 @@ struct Lengths {
     round: Duration,
     look: Duration,
     beat: Duration,
+    /// The part of a device's beat that each of its disks adds.
+    turn: Duration,
     /// How often a network thread wakes.
     relay: Duration,
+}
+
+/// A disk's place among those of its device.
+#[derive(Clone, Copy)]
+pub struct Seat {
+    pub number: u32,
+    pub disks: u32,
 }
 
 /// The pace of the broker's own thread, which also sets the timetable.
@@ -71,11 +85,22 @@ pub struct Pace {
     peers: Set<NodeId>,
 }
 
+impl Lengths {
+    /// The period and the phase. It comes after the look in the middle of a round, by when that look's step has usually
+    /// ended. While the usual beat has a turn for each, all disks begin together, since a write waits for the last of three.
+    fn beat_of(self, seat: Seat) -> (Duration, Duration) {
+        let (phase, turns) = (self.round / 2 + self.look * 2 / 3, seat.disks.min(MOST_TURNS));
+        match self.turn * turns {
+            period if period > self.beat => (period, phase + self.turn * (seat.number % turns)),
+            _ => (self.beat, phase),
+        }
+    }
+}
+
 impl Timetable {
-    /// It comes after the look in the middle of a round, by when that look's step has usually ended.
-    pub fn next_beat(&self) -> Instant {
-        let Lengths { round, look, beat, .. } = *self.0.lock();
-        next_multiple(beat, round / 2 + look * 2 / 3)
+    pub fn next_beat(&self, seat: Seat) -> Instant {
+        let (period, phase) = self.0.lock().beat_of(seat);
+        next_multiple(period, phase)
     }
 
     /// It comes between two looks, so that each side finds what the other has just left for it.
@@ -110,7 +135,7 @@ pub fn sleep_until(time: Instant) {
 impl Pace {
     pub fn new(timetable: Timetable, settings: &ProcessSettings) -> Self {
         let (round, beat) = (settings.batching_interval, settings.fsync_interval);
-        let settings = Lengths { round, look: round / 2, beat, relay: round / 2 };
+        let settings = Lengths { round, look: round / 2, beat, turn: beat / 2, relay: round / 2 };
         let (next_round, has_looked, window_start, heard, peers) = Default::default();
         Self { timetable, settings, next_round, has_looked, window_start, heard, peers }
     }
@@ -158,7 +183,7 @@ impl Pace {
     }
 
     fn lengths(&self) -> Lengths {
-        let (Lengths { round, beat, relay, .. }, crowd) = (self.settings, self.heard.len());
+        let (Lengths { round, beat, turn, relay, .. }, crowd) = (self.settings, self.heard.len());
         let intervals =
             1 << (self.peers.len() / PEERS_PER_INTERVAL).clamp(1, MAX_INTERVALS).ilog2();
         if crowd < CROWD {
@@ -167,11 +192,11 @@ impl Pace {
             let round = round * intervals;
             // Whoever turns the beat off means it.
             let beat = if beat.is_zero() { beat } else { beat.max(round) };
-            Lengths { round, look: round / 4, beat, relay }
+            Lengths { round, look: round / 4, beat, turn, relay }
         } else {
             let divisor = (FULL_CROWD / (crowd * 3 / 4).next_power_of_two()) as u32;
-            let [round, beat, relay] = [round, beat, relay].map(|it| it / divisor);
-            Lengths { round, look: round / 2, beat, relay }
+            let [round, beat, turn, relay] = [round, beat, turn, relay].map(|it| it / divisor);
+            Lengths { round, look: round / 2, beat, turn, relay }
         }
     }
 }
@@ -224,7 +249,23 @@ mod tests {
         let mut pace = pace();
         let lengths = [47, 64, 5000, 1].map(|it| lengths_after(&mut pace, it, 2));
         assert_eq!(lengths, [[0, 0], [250, 500], [1000, 2000], [0, 0]]);
-        assert!(pace.timetable.next_look().max(pace.timetable.next_beat()) <= clock::instant());
+        let beat = pace.timetable.next_beat(Seat { number: 3, disks: 4 });
+        assert!(pace.timetable.next_look().max(beat) <= clock::instant());
+    }
+
+    #[test]
+    fn the_disks_of_one_device_take_turns_unless_the_beat_has_room_for_all() {
+        let mut pace = pace();
+        let mut beats = |peers, disks| {
+            lengths_after(&mut pace, 1000, peers);
+            let beat = |number| pace.timetable.0.lock().beat_of(Seat { number, disks });
+            Vec::from_iter((0..disks).map(beat).map(|it| [it.0, it.1].map(|it| it.as_millis())))
+        };
+        assert_eq!(beats(5, 1), [[2, 0]]);
+        assert_eq!(beats(5, 2), [[2, 0], [2, 0]]);
+        assert_eq!(beats(5, 4), [[4, 0], [4, 1], [4, 2], [4, 3]]);
+        assert_eq!(beats(5, 6), [[4, 0], [4, 1], [4, 2], [4, 3], [4, 0], [4, 1]]);
+        assert_eq!(beats(14, 4), [[4, 2]; 4]);
     }
 
     #[test]
