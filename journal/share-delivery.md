@@ -47,7 +47,20 @@ letter waits, or a promotion would lose that letter. Group configs are compared 
 
 `cargo run --release -p hawser-clients --bin share_rows`: three brokers, six partitions, a backlog of 1 KB records, Java's consumer with its defaults.
 
-No quiet machine has timed the rows yet.
+One turn on a quiet machine of 32 cores, at 16ec5995:
+
+| row | Hawser | Kafka 4.4 | target |
+|---|---|---|---|
+| 300 consumers of 5 ms a record | 39,497 records/s, all 300 at work | 4,279, with 98 at work | twice: met |
+| 8 consumers with no work, three runs | 516,000, 581,000 and 652,000 records/s | 257,000, 305,000 and 306,000 | twice: **missed, at 1.9 times by the medians** |
+| CPU of all nodes for each of those records | 3.2 to 3.7 us | 21 to 29 us | no more: met |
+| No record of a partition whose leader is killed, for | 147 ms | 9,421 ms | 2 s: met |
+
+That version of the tool started a JVM for each run of the second row, which took Hawser under two seconds, so the consumers were not warm. With six runs in one JVM, on a busy machine and with the logs in memory, Hawser had
+282,000 to 450,000 and Kafka 84,000 to 142,000. That has not been repeated on a quiet one. A consumer has one request at a broker at a time, so 8 of them with 500 records each are bound by their round trip:
+about 7 ms here, with the consumer's own work and one commit.
+
+The first row's limit is 60,000. What takes the other third is not traced. A guess for half of it: the first members to join are given 500 records each, and hold the span for the first 2.5 s of 15.
 
 ## Wrong guesses
 
