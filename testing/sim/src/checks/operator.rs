@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Partition, Replica, ReplicaState};
-use hawser_model::{Map, NodeId, Nonce, Offset, PartitionId, ReplicaId};
+use hawser_model::{BrokerEpoch, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::AskId;
 
@@ -20,6 +20,8 @@ pub struct Orders {
     skips: Map<PartitionId, BTreeSet<Offset>>,
     /// The disk session in which each replica was last in sync.
     sessions_in_sync: Map<ReplicaId, Nonce>,
+    /// The brokers whose removal was ordered, each with the epoch that it had then.
+    removals: BTreeMap<NodeId, BrokerEpoch>,
 }
 
 impl Checks {
@@ -29,10 +31,21 @@ impl Checks {
             let partition = match operation {
                 Operation::ElectUnclean(id) | Operation::ElectSurvivor(id) => Some(*id),
                 Operation::Resume(resume) if resume.restored => None,
+                Operation::RemoveBroker(id) => {
+                    let epoch = self.cluster().broker(*id).map(|it| (*id, it.broker_epoch));
+                    self.orders.removals.extend(epoch);
+                    continue;
+                }
                 _ => continue,
             };
             self.orders.accepted.entry(partition).or_default().insert(id);
         }
+    }
+
+    /// How many of the listed brokers the controllers may have removed in a decision that nobody has heard yet.
+    pub(crate) fn pending_removals(&self) -> usize {
+        let brokers = self.cluster().brokers();
+        brokers.filter(|it| self.orders.removals.get(&it.id) == Some(&it.broker_epoch)).count()
     }
 
     /// A node that did not report may have seen the release of a holder that kept running.

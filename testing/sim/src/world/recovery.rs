@@ -135,7 +135,8 @@ impl Sim {
     /// Fewer are no reason for the controllers to wait.
     pub(crate) fn have_half_lost_their_copies(&self) -> bool {
         let replaced = self.setup.brokers().filter(|&it| self.has_lost_its_copies(it));
-        2 * replaced.count() >= self.cluster().brokers().len() - self.cluster().newcomers().len()
+        let listed = self.cluster().brokers().len() - self.cluster().newcomers().len();
+        2 * replaced.count() + self.checks.pending_removals() >= listed
     }
 
     /// Like [`Self::recover_controllers`], but stops if the command would give up a broker that is not gone.
