@@ -1,5 +1,7 @@
 //! The members and configs of share groups, at the wire.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use hawser_harness::{Cluster, PATIENCE, retry_for};
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
@@ -11,7 +13,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes, is_of_share_groups};
 
 use crate::client::Connection;
 use crate::one_broker;
-use crate::shell::say;
+use crate::shell::{command, feed, say};
 
 const GROUP_RESOURCE: i8 = 32;
 /// Kafka's own keys of state are split at colons.
@@ -115,5 +117,33 @@ fn a_share_group_is_described_listed_and_deleted_once_it_is_empty() -> Result<()
     assert_eq!(beat(&cluster, &joining("a").with_member_epoch(-1))?, -1);
     assert_eq!(broker.call(&delete, 2)?.results[0].error_code, 0);
     assert_eq!(broker.call(&describe, 1)?.groups[0].error_code, ErrorCode::GroupIdNotFound.code());
+    cluster.finish()
+}
+
+#[test]
+fn a_member_that_overspends_its_quota_is_told_to_wait_and_is_held_to_that() -> Result<()> {
+    let cluster = one_broker().set("broker.share_groups", true).start()?;
+    say(&cluster, "topic create scans --partitions 1")?;
+    feed(&mut command(&cluster, "produce scans"), ("x".repeat(999) + "\n").repeat(400))?;
+    say(&cluster, "quota set --for-user * consumer_byte_rate=100000")?;
+    let mut broker = Connection::to(cluster.bootstrap())?;
+    let scans = broker.call(&MetadataRequest::default().with_topics(None), 12)?.topics[0].topic_id;
+    set(&mut broker, "share.auto.offset.reset", "earliest")?;
+    beat(&cluster, &joining("ann"))?;
+
+    let topic = share_fetch_request::FetchTopic::default().with_topic_id(scans);
+    let fetch = ShareFetchRequest::default().with_group_id(Some(GROUP.into()));
+    let fetch = fetch.with_member_id(Some("ann".into())).with_max_records(500).with_min_bytes(1);
+    let fetch = fetch.with_topics(vec![topic.with_partitions(vec![Default::default()])]);
+    let (mut fetch, began) = (fetch.with_max_wait_ms(30_000), Instant::now());
+    let (mut bytes, mut throttle_ms) = (0, 0);
+    while bytes < 400_000 {
+        let answer = broker.call(&fetch, 2)?;
+        bytes += answer.responses[0].partitions[0].records.as_ref().unwrap().len();
+        throttle_ms += answer.throttle_time_ms;
+        fetch.share_session_epoch += 1;
+    }
+    let took = began.elapsed();
+    assert!(throttle_ms > 0 && took > Duration::from_secs(1), "{throttle_ms} ms in {took:?}");
     cluster.finish()
 }

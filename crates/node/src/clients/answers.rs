@@ -229,10 +229,13 @@ impl Clients {
 
 /// Encodes a response early, because its size is not known until then. If encoding fails, the
 /// response is left as it is, for its connection to report the error.
+/// Those that quotas count or delay must stay as they are.
 fn encode_to_be_counted(response: &mut Response, version: impl FnOnce() -> i16) {
     use Response::*;
-    let stays =
-        matches!(response, Produce(_) | Fetch(_) | ApiVersions(_) | Encoded(_) | Silence | HangUp);
+    let stays = matches!(
+        response,
+        Produce(_) | Fetch(_) | ShareFetch(_) | ApiVersions(_) | Encoded(_) | Silence | HangUp
+    );
     if !stays && let Ok(body) = response.encode_body(version()) {
         *response = Encoded(body);
     }
