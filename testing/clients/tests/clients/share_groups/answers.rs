@@ -231,6 +231,7 @@ fn converse(cluster: Subject) -> Result<Vec<String>> {
     bob.fetch.max_records = 3;
     note("what that released", bob.acquire());
     note("renewing with limits", bob.fetch_with(|it| it.is_renew_ack = true));
+    note("accepting the rest", bob.acknowledge(&[(2, 2, &[ACCEPT]), (5, 12, &[ACCEPT])]));
     note("closing by ShareFetch", bob.fetch_with(|it| it.share_session_epoch = -1));
 
     note("resetting with a member", reset(&admin, "jobs", 0, 3));

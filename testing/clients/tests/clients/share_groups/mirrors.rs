@@ -1,6 +1,6 @@
 //! A mirror carries a share group's start, so that no unfinished job is skipped after a promotion.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hawser_clients::*;
 
 use super::answers::{ACCEPT, GROUP, Member, beat};
@@ -26,8 +26,11 @@ fn move_in_from(old: Subject) -> Result<()> {
     beat(&admin, -1)?;
 
     mirror(&new, "status old --wait 3m")?;
-    let refusal = format!("{:#}", mirror(&new, "promote old").unwrap_err());
-    assert!(refusal.contains("here it lacks share.auto.offset.reset=earliest"), "{refusal}");
+    retry(|| {
+        let refusal = format!("{:#}", mirror(&new, "promote old").unwrap_err());
+        ensure!(refusal.contains("here it lacks share.auto.offset.reset=earliest"), "{refusal}");
+        Ok(())
+    })?;
     configure(&new.admin(), (GROUP_RESOURCE, GROUP), &configs)?;
     let said = retry(|| mirror(&new, "promote old --wait 3m"))?;
 

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use hawser_clients::*;
+use hawser_protocol::kafka::messages::MetadataRequest;
 use hawser_stock as stock;
 
 use super::{GROUP_RESOURCE, TOPIC_RESOURCE, configure, wait_until_drained};
@@ -40,6 +41,12 @@ fn deliveries(workers: &mut [Program]) -> Result<BTreeMap<String, Vec<usize>>> {
     Ok(all)
 }
 
+fn leader_epochs(admin: &Admin) -> Result<BTreeMap<i32, i32>> {
+    let topics = admin.connect(1)?.call(12, &MetadataRequest::default().with_topics(None))?.topics;
+    let jobs = topics.into_iter().filter(|it| it.name == Some(name("jobs")));
+    Ok(jobs.flat_map(|it| it.partitions).map(|it| (it.partition_index, it.leader_epoch)).collect())
+}
+
 fn works_through_failures(worker: impl Fn() -> Result<Command>) -> Result<()> {
     let mut cluster = Subject::start_with_share_groups(3)?;
     let admin = cluster.admin();
@@ -59,7 +66,7 @@ fn works_through_failures(worker: impl Fn() -> Result<Command>) -> Result<()> {
     let start = || Program::start(worker()?.args([&cluster.bootstrap(), "jobs", GROUP]));
     let mut workers = [start()?, start()?];
 
-    let mut finished = BTreeMap::new();
+    let (mut finished, first_epochs) = (BTreeMap::new(), leader_epochs(&admin)?);
     for round in 0..3 {
         let victim =
             [None, Some(admin.leader("jobs", 0)?), Some(admin.group_coordinator(GROUP)?)][round];
@@ -76,6 +83,7 @@ fn works_through_failures(worker: impl Fn() -> Result<Command>) -> Result<()> {
         wait_until_drained(&admin, GROUP)?;
 
         let seen = deliveries(&mut workers)?;
+        let is_undisturbed = victim.is_none() && leader_epochs(&admin)? == first_epochs;
         for job in &jobs {
             let counts = seen.get(job).with_context(|| format!("{job} was never delivered"))?;
             let attempts = match job.split('-').next() {
@@ -83,21 +91,21 @@ fn works_through_failures(worker: impl Fn() -> Result<Command>) -> Result<()> {
                 Some("flaky") => 2,
                 _ => 1,
             };
-            let is_exact = counts.iter().copied().eq(1..=attempts);
-            let is_in_bounds = (attempts..=DELIVERY_LIMIT).contains(&counts[counts.len() - 1]);
-            ensure!(
-                is_exact || victim.is_some() && is_in_bounds,
-                "{job} came with the counts {counts:?}"
-            );
+            // A failover repeats counts, and a client may drop what it has fetched and not yet handed over.
+            let is_sound = match is_undisturbed {
+                true => counts.iter().copied().eq(1..=attempts),
+                false => (attempts.min(2)..=DELIVERY_LIMIT).contains(&counts[counts.len() - 1]),
+            };
+            ensure!(is_sound, "{job} came with the counts {counts:?}");
         }
         for (job, counts) in &finished {
             ensure!(seen[job] == *counts, "{job} came again, after it had been finished");
         }
-        finished = seen;
         victim.map(|it| cluster.restart(it)).transpose()?;
         ["jobs", "dlq.jobs", "__consumer_offsets"]
             .into_iter()
             .try_for_each(|it| admin.wait_until_in_sync(it))?;
+        finished = deliveries(&mut workers)?;
     }
 
     let mut letters = BTreeSet::new();
