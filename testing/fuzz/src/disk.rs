@@ -26,6 +26,14 @@ pub const MENDED_DISK: Target = Target {
     max_heap_bytes: 32 * MIB,
 };
 
+/// What the envelope of a checkpoint in chunks holds. The disk is another cluster's, so it is only read.
+pub const CHUNKED_CHECKPOINT: Target = Target {
+    name: "chunked-checkpoint",
+    run: |input| _ = open_chunked(input),
+    seeds: || vec![golden_chunks()],
+    max_heap_bytes: 32 * MIB,
+};
+
 /// A disk that has not come to rest by then never will.
 const MOST_JOBS: usize = 10_000;
 
@@ -44,6 +52,22 @@ fn with_damaged_journal(input: &[u8]) -> MemoryFileSystem {
     let mut files = WHOLE.altered(input);
     damage(&mut files, ".journal");
     in_memory(&files)
+}
+
+fn golden_chunks() -> Vec<u8> {
+    const ENVELOPE_BYTES: usize = 24;
+    const TRAILER_BYTES: usize = 8;
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates/storage/tests/golden/chunks");
+    let (_, bytes) = hawser_golden::read_folder(folder.as_ref()).remove(0);
+    bytes[ENVELOPE_BYTES..bytes.len() - TRAILER_BYTES].to_vec()
+}
+
+fn open_chunked(body: &[u8]) -> Result<Recovered, OpenError> {
+    let checked = [&4_u32.to_le_bytes()[..], &(body.len() as u64).to_le_bytes(), body].concat();
+    let sum = crc_fast::crc32_iscsi(&checked).to_le_bytes();
+    let fs = in_memory(&[("a.checkpoint".into(), [&b"HAWSERCK"[..], &sum, &checked].concat())]);
+    let (owner, id) = (Owner { cluster: "nobody's".into(), ..owner() }, DiskId::new(DISK_ID));
+    Disk::open(Arc::new(fs), &owner, id, Options::tiny(), Now::default()).map(|it| it.1)
 }
 
 pub fn owner() -> Owner {
@@ -99,6 +123,12 @@ mod tests {
         let replica = &recovered.replicas[0];
         assert!(!recovered.lossy && !recovered.damaged_end && replica.state.is_some());
         assert_eq!((replica.committed, replica.missing.len()), (Offset::new(8), 1));
+    }
+
+    #[test]
+    fn a_checkpoint_in_chunks_is_read_as_far_as_its_owner() {
+        let refusal = open_chunked(&golden_chunks()).err().map(|it| it.to_string());
+        assert!(refusal.as_ref().is_some_and(|it| it.contains("nobody's")), "{refusal:?}");
     }
 
     #[test]

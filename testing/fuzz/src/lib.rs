@@ -53,6 +53,7 @@ pub const TARGETS: &[Target] = &[
     stored::PRODUCER_STATE,
     disk::BROKER_DISK,
     disk::MENDED_DISK,
+    disk::CHUNKED_CHECKPOINT,
     migration::OLD_DISK,
     migration::OLD_CONTROLLER_LOG,
     objects::TIERED_OBJECTS,

@@ -182,5 +182,5 @@ fn the_stored_format_has_not_changed() {
     Arc::make_mut(punched).insert(JournalId(0), Punched { spans: 1, bytes: 2, needed_bytes: 3 });
     logs.values_mut().next().unwrap().history.cut(Offset::new(4)..Offset::new(5), |_| true);
 
-    hawser_golden::check_bytes("checkpoint-in-chunks", &bench.encode());
+    hawser_golden::check_bytes("chunks/a.checkpoint", &bench.encode());
 }
