@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use hawser_model::metadata::{BrokerState, Cluster, DiskState, Replica, Topic};
+use hawser_model::metadata::{BrokerState, Cluster, DiskState, Replica, Topic, count_brokers};
 use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::control::{Joiner, Proposal};
 
@@ -28,6 +28,10 @@ const NEAR_SHARE: u32 = 4;
 /// A follower that was removed for lagging stays out of the ISR for this multiple of the stall
 /// timeout, unless the partition is under min ISR.
 const BARRED_TIMEOUTS: u32 = 4;
+
+/// A follower that min ISR needs may lag by this multiple of the stall timeout. Without it no write
+/// would be taken either, and if it has died or is cut off, the controller removes it as soon as ever.
+const TIMEOUTS_IF_NEEDED: u32 = 4;
 
 impl Leader {
     /// Measures each follower's lag against `timeout`, the stall timeout, on the clock of `now`. Returns a proposal if
@@ -45,7 +49,10 @@ impl Leader {
             self.winds_down(false, log, now);
             return None;
         }
-        let needed = !self.meets_min_isr();
+        let lags = |limit| self.peers.iter().any(|it| it.is_in_sync() && !it.stays(limit, now));
+        let needs_late = lags(timeout) && !self.meets_min_isr_without_late(timeout, now);
+        let limit = if needs_late { timeout * TIMEOUTS_IF_NEEDED } else { timeout };
+        let (has_late, needed) = (lags(limit), needs_late || !self.meets_min_isr());
         for peer in &mut self.peers {
             peer.barred_until.take_if(|until| needed || *until <= now);
             let near = timeout / NEAR_SHARE;
@@ -57,14 +64,13 @@ impl Leader {
                     .confirmed
                     .does_without(&peer.replica, |it| cluster.is_slow(it.node, it.disk));
         }
-        let has_late = self.peers.iter().any(|peer| peer.is_in_sync() && !peer.stays(timeout, now));
         let stands_in =
             self.confirmed.evidence.stand_in == Some(self.replica_id) && !log.is_complete();
         let releases = has_late
             || (!stands_in && self.needs_release(id, log, cluster) && self.have_all_answered());
         let ends_move = self.confirmed.is_ready_to_shrink()
             && !stands_in
-            && !has_late
+            && !(has_late || needs_late)
             && self.have_all_answered()
             && self.keeps_a_complete_replica(log)
             && self.confirmed.unproven_holders().all(|it| self.lacks_only_space(it, log, cluster));
@@ -76,8 +82,8 @@ impl Leader {
             let followers = self.peers.iter().filter(|peer| peer.is_in_sync());
             (followers.map(|peer| peer.replica.id).collect(), Vec::new())
         } else if releases || ends_move || !join.is_empty() || self.awaits_failover(log, cluster) {
-            self.bar_late_followers(timeout, now);
-            let staying = self.peers.iter().filter(|peer| peer.stays(timeout, now));
+            self.bar_late_followers(limit, timeout, now);
+            let staying = self.peers.iter().filter(|peer| peer.stays(limit, now));
             (staying.map(|peer| peer.replica.id).chain([self.replica_id]).collect(), join)
         } else {
             return None;
@@ -189,9 +195,16 @@ impl Leader {
         complete.any(|id| self.confirmed.moving.as_ref().is_some_and(|it| it.target.contains(&id)))
     }
 
-    fn bar_late_followers(&mut self, timeout: Duration, now: Instant) {
+    fn meets_min_isr_without_late(&self, timeout: Duration, now: Instant) -> bool {
+        let is_late =
+            |id| self.peers.iter().any(|it| it.replica.id == id && !it.stays(timeout, now));
+        count_brokers(self.confirmed.in_sync().filter(|it| !is_late(it.id)))
+            >= self.confirmed.min_isr.into()
+    }
+
+    fn bar_late_followers(&mut self, limit: Duration, timeout: Duration, now: Instant) {
         for peer in &mut self.peers {
-            if peer.is_in_sync() && !peer.stays(timeout, now) {
+            if peer.is_in_sync() && !peer.stays(limit, now) {
                 peer.barred_until = Some(now + timeout * BARRED_TIMEOUTS);
                 peer.was_late = true;
             }

@@ -298,6 +298,17 @@ fn a_slow_replica_rejoins_at_once_when_its_partition_loses_another() {
     }
 }
 
+/// As when TCP backs off on one connection after the other, because all links have turned narrow.
+#[test]
+fn followers_that_lag_by_turns_leave_no_partition_under_min_isr() {
+    let mut fleet = Fleet::new(3);
+    let late = LinkPace { delay: millis(900), ..LinkPace::default() };
+    fleet.sim.pace_link(A, B, late);
+    assert!(fleet.write_until(seconds(3), |it| it.smallest_isr() == 2).is_some());
+    fleet.sim.pace_link(A, C, late);
+    assert_eq!(fleet.write_until(seconds(10), |it| it.smallest_isr() < 2), None);
+}
+
 #[test]
 fn a_slow_replica_that_min_isr_needs_stays_and_only_stops_leading() {
     let mut fleet = Fleet::with(Setup::default(), 1, &[("min.insync.replicas", "3")]);
