@@ -217,18 +217,23 @@ fn a_disk_is_found_among_brokers_that_are_all_often_late() {
     }
 }
 
-/// It is twice as slow as its peers once they are slow too, which would never have earned it the mark.
+/// Once the others are slow and uneven too, its debt is no greater than theirs.
 #[test]
 fn a_marked_disk_stays_out_until_it_is_about_as_quick_as_its_peers() {
-    let mut fleet = Fleet::new(3);
-    fleet.pace_disks(C, Pace::Slow(millis(200)));
-    fleet.write_for(FOUND_WITHIN);
+    let (mut fleet, mut dice) = (Fleet::new(6), Dice::new(Sim::story_seed()));
+    let (usual, stops) = (Pace::Slow(millis(40)), (0.2, 100));
+    fleet.pace_disks(C, SLOW);
     fleet.does_without(C);
-    [A, B].into_iter().for_each(|it| fleet.pace_disks(it, Pace::Slow(millis(70))));
-    assert_eq!(fleet.write_until(seconds(60), |it| it.in_sync_on(C) > 0), None);
+    fleet.brokers().into_iter().for_each(|it| fleet.pace_disks(it, usual));
+    fleet.pace_disks(C, Pace::Slow(millis(200)));
+    for _ in 0..10 {
+        fleet.crowd(&mut dice, stops, seconds(4));
+        assert_eq!(fleet.in_sync_on(C), 0);
+    }
 
-    fleet.pace_disks(C, Pace::Slow(millis(70)));
-    assert!(fleet.write_until(seconds(60), |it| it.in_sync_on(C) == 6).is_some());
+    fleet.pace_disks(C, usual);
+    fleet.crowd(&mut dice, stops, seconds(40));
+    assert_eq!(fleet.named(), []);
 }
 
 #[test]
