@@ -87,6 +87,9 @@ impl StatusSources<'_> {
             dead_letter_obstacles: (self.progress.dead_letter_obstacles.iter())
                 .filter_map(|(&id, why)| why.clone().filter(|_| pending.cluster().is_up(id)))
                 .collect(),
+            limited_brokers: (pending.cluster().brokers().map(|it| it.id))
+                .filter(|&it| pending.is_limited(it))
+                .collect(),
             undone_by_recovery: pending.notes().undone.clone(),
             troubled_mirrors: (pending.cluster().mirrors())
                 .map(|it| {

@@ -91,6 +91,7 @@ fn it_gets_its_leaders_back_a_few_at_a_time() {
     fleet.starve(B, 0.2);
     fleet.run_for(seconds(15));
     assert!(fleet.world.leaders_on(B) < LEADERS / 3);
+    assert_eq!(fleet.world.status().limited_brokers, [B]);
 
     fleet.starve(B, 1.5);
     for _ in 0..90 {
@@ -99,6 +100,7 @@ fn it_gets_its_leaders_back_a_few_at_a_time() {
         assert!(fleet.world.leaders_on(B) <= before + LEADERS / 8);
     }
     assert_eq!(fleet.world.leaders_on(B), LEADERS);
+    assert_eq!(fleet.world.status().limited_brokers, []);
 }
 
 #[test]

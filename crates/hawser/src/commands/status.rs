@@ -215,6 +215,12 @@ fn summary(status: &Status) -> String {
             show::list(&status.brokers_without_keys)
         );
     }
+    if !status.limited_brokers.is_empty() {
+        text += &format!(
+            "\nThese brokers were overloaded or slow, and lead less than their shares for now: {}",
+            show::list(&status.limited_brokers)
+        );
+    }
     if status.brokers.iter().flat_map(|it| &it.disks).any(|it| it.state == DiskState::Full) {
         text += "\nA full disk takes no new records. Unless retention or a move frees it, delete topics \
                  or records, free space on its file system, or add a disk";

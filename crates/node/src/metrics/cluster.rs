@@ -112,6 +112,12 @@ fn encode_totals(status: &Status, out: &mut DescriptorEncoder) -> fmt::Result {
              partitions. read_committed consumers wait at each.",
             status.transactions.in_doubt,
         ),
+        (
+            "cluster_brokers_limited",
+            "Brokers that lead less than their shares, because they were overloaded or slow. One \
+             that stays so is short of CPU or network.",
+            status.limited_brokers.len() as _,
+        ),
         ("cluster_topics", "Topics in the cluster, including the internal ones.", totals.topics),
         (
             "cluster_partitions",

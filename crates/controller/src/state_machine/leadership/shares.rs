@@ -38,9 +38,9 @@ const CUT: f64 = 1.0 / 2.0;
 const LEAST_LEVEL: f64 = 1.0 / 8.0;
 /// A debt to which nothing is added falls to 87% in [`SETTLES_IN`].
 const STILL_OWED_PERCENT: u32 = 95;
-/// It gets back this part of its share at a time, and half as much near the level at which it failed.
+/// It gets back this part of its share at a time, and half as much within a quarter of the level at which it failed.
 const RAISE: f64 = 1.0 / 8.0;
-const NEAR_FAILURE: f64 = 3.0 / 4.0;
+const NEAR_FAILURE: f64 = 1.0 / 4.0;
 /// For how long it stays there. That doubles each time it fails after a raise, and halves with each raise that it bears.
 const FIRST_PATIENCE: Duration = Duration::from_secs(8);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(256);
@@ -70,7 +70,7 @@ struct Limit {
     failed_at: f64,
     patience: Duration,
     is_raised: bool,
-    /// How many raises it has had near that level.
+    /// How many raises it has had since it came near that level.
     near_raises: u32,
     changed_at: Instant,
     is_announced: bool,
@@ -228,11 +228,12 @@ impl Shares {
             }
             return pending.set_limited(id, false);
         }
-        let room = NEAR_FAILURE * limit.failed_at - leaders.level();
+        let room = (limit.failed_at - leaders.level()).abs() - NEAR_FAILURE * limit.failed_at;
         let returning = leaders.returns(pending, room.clamp(RAISE / 2.0, RAISE));
         limit.changed_at = now;
         limit.is_raised |= !returning.is_empty();
-        limit.near_raises += u32::from(room < RAISE && !returning.is_empty());
+        limit.near_raises +=
+            u32::from((room < RAISE || limit.near_raises > 0) && !returning.is_empty());
         returning.into_iter().for_each(|it| elect_preferred(pending, it));
     }
 }

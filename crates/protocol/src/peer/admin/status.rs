@@ -26,6 +26,9 @@ pub struct Status {
     /// Why share groups' dead letters wait. Each running broker gives at most one reason.
     #[serde(default)]
     pub dead_letter_obstacles: std::collections::BTreeSet<String>,
+    /// The brokers that lead less than their shares, because they were overloaded or slow.
+    #[serde(default)]
+    pub limited_brokers: Vec<NodeId>,
     /// Each mirror that has [complaints](hawser_model::mirroring::complaints).
     #[serde(default)]
     pub troubled_mirrors: Vec<(String, Vec<String>)>,
@@ -292,6 +295,7 @@ hawser_format::schema! {
         50 transactions: TransactionStatus,
         57 blocked_links: Vec<(NodeId, NodeId)> [since 5, ignorable],
         58 brokers_without_keys: Vec<NodeId> [since 5, ignorable],
+        59 limited_brokers: Vec<NodeId> [since 6, ignorable],
         60 full_controllers: Vec<NodeId> [optional],
         65 troubled_mirrors: Vec<(String, Vec<String>)> [since 5, ignorable],
         68 spare_brokers: Vec<NodeId> [since 6, ignorable],
