@@ -16,4 +16,9 @@ Commits that lie over 8 KiB apart still take a read each, though the kernel is a
 **Seen again.** In torture's seed 1799520752008 (`careless`) on `024bbefc`, at a load average of 60 to 80, a group's commits were refused at once for 16 s or more after its coordinator had moved. Its next two commits timed out after 2 s each, for a cause
 that was not traced, and so it committed nothing for 30 s. In seed 1799520752017 they were refused from a hand-over until the run ended, 30 s later. Both times it was the same coordinator shard, and the other groups went on. Nothing further was tried.
 
-**Tests.** `a_coordinator_loads_a_small_log_from_a_slow_disk_within_30_s`, which failed before. The torture seed was not run again. No test shows what is left.
+**Standbys.** In-sync followers now replay each batch from memory as it commits (`broker/coordinators/standby.rs`), so a successor reads nothing. That triples the memory for coordinators' state across the cluster, and the work of replaying.
+Keeping the raw batches in memory would have been simpler, but takes up to 16 MiB for each partition, however little state it holds.
+
+**What is left.** A standby begins again from the disk after a restart, after it has led, and whenever compaction has purged tombstones. One that is elected before it has caught up loads the rest as before. A partition that has ever lost records has none.
+
+**Tests.** `a_follower_takes_over_a_coordinator_without_reading_its_disk`. `a_coordinator_loads_a_small_log_from_a_slow_disk_within_30_s`, which failed before.

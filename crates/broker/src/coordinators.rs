@@ -15,6 +15,7 @@ mod reminders;
 mod replay;
 mod shard;
 mod shares;
+mod standby;
 mod topics;
 mod workloads;
 
@@ -366,6 +367,8 @@ impl Coordinators {
         self.in_doubt.ask_if_due(env, replicas.replicas());
         self.deliver_hints(env, replicas);
         self.reminders.tick(env.out, env.view.now());
+        self.shards.groups.standbys.tick(env, replicas);
+        self.shards.transactions.standbys.tick(env, replicas);
         self.needs_review |= !self.shards.groups.is_empty() || !self.shards.transactions.is_empty();
     }
 

@@ -93,6 +93,7 @@ pub struct ReplicaManager {
     /// The partitions whose bounds or leader have changed, for the fetches that wait on them.
     changed_partitions: Vec<PartitionId>,
     has_assigned_internal_topic: bool,
+    internal_topics: BTreeSet<hawser_model::TopicId>,
     /// The leaders that are new, or have a new loss, and may have transactions in doubt.
     unsearched_leaders: Vec<ReplicaId>,
 }

@@ -240,6 +240,8 @@ pub enum ShardTask {
     CreateTopic,
     /// Replays the shard's log from this offset on.
     Load(ShardId, Offset),
+    /// Replays what has been read for a follower's copy of a shard.
+    Standby,
     /// Handles the shard's expired timers.
     Wake(ShardId),
 }

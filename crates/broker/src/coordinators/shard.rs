@@ -21,6 +21,7 @@ use hawser_storage::Priority;
 
 use super::outputs::{Held, Outputs};
 use super::replay::replay;
+use super::standby::Standbys;
 use super::topics::{Creation, Kind, partition_at, partitions_led};
 use super::workloads::{StepWork, Uncommitted};
 use crate::disks::Query;
@@ -43,6 +44,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 pub struct Shards<M> {
     /// By partition index.
     shards: BTreeMap<u32, Shard<M>>,
+    pub standbys: Standbys<M>,
     pub creation: Creation,
 }
 
@@ -135,7 +137,8 @@ impl<M: Kind> Shards<M> {
             if let Some((id, Leading { log, .. })) = Self::current(env.view, host.replicas, index)
                 && !self.shards.contains_key(&index)
             {
-                let ((machine, tickets), purged) = (Default::default(), log.marks().purged);
+                let (machine, next) = self.standbys.take(env.view, index, id.replica_id, log);
+                let (tickets, purged) = (BTreeMap::new(), log.marks().purged);
                 let shard = Shard {
                     id,
                     began_at: env.view.now(),
@@ -146,7 +149,7 @@ impl<M: Kind> Shards<M> {
                     wake_timer: None,
                     uncommitted: Uncommitted::default(),
                 };
-                self.shards.entry(index).or_insert(shard).load(env, host, Offset::ZERO);
+                self.shards.entry(index).or_insert(shard).load(env, host, next);
             }
         }
     }
@@ -154,6 +157,7 @@ impl<M: Kind> Shards<M> {
     pub fn resume(&mut self, env: &mut Env, host: &mut Host, task: ShardTask, outcome: Outcome) {
         let id = match task {
             ShardTask::CreateTopic => return self.creation.finish::<M>(env, outcome),
+            ShardTask::Standby => return self.standbys.take_read(env.view, host.replicas, outcome),
             ShardTask::Load(id, _) | ShardTask::Wake(id) => id,
         };
         let Some(shard) = self.shards.get_mut(&id.index).filter(|it| it.id == id) else { return };

@@ -176,6 +176,7 @@ impl ReplicaManager {
     ) {
         let (view, partition) = (env.view, &topic.partitions[id.index as usize]);
         self.has_assigned_internal_topic |= topic.is_internal();
+        self.internal_topics.extend(topic.is_internal().then_some(topic.id));
         if partition.leader == Some(replica_id) && self.is_rebuilding(replica_id) {
             env.out.set_timer(view.now() + LEAD_AFTER, ReplicaTask::Lead(id, replica_id));
             return;

@@ -11,10 +11,10 @@
 //! requests. If the passing of time alone could change that, the replica is *watched*, and so is
 //! settled again at the next tick.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 
-use hawser_model::{ClusterNow, Instant, NodeId, Offset, PartitionId, ReplicaId};
+use hawser_model::{ClusterNow, Instant, NodeId, Offset, PartitionId, ReplicaId, TopicId};
 use hawser_protocol::peer::control::Proposal;
 use hawser_protocol::peer::pull::Progress;
 use hawser_replication::Laps;
@@ -46,6 +46,8 @@ struct Settling<'a> {
     /// How many sets of lists are being filled.
     parts: usize,
     are_followers_read: bool,
+    /// Their followers' batches are always read, by standby coordinators.
+    internal_topics: &'a BTreeSet<TopicId>,
     has_ticked: bool,
 }
 
@@ -96,6 +98,7 @@ impl ReplicaManager {
             hung_disks,
             parts,
             are_followers_read: self.replicas.are_followers_read(now.instant),
+            internal_topics: &self.internal_topics,
             has_ticked,
         };
         let is_burst = self.replicas.visits_due() > MOST_USUAL_VISITS;
@@ -161,7 +164,7 @@ impl Settling<'_> {
         let (view, replica_id, partition) = (self.view, replica.id, replica.partition);
         if let Some((follower, log)) = replica.as_follower() {
             // Such batches would only leave the cache, and crowd out those that consumers will ask for.
-            if !self.are_followers_read {
+            if !self.are_followers_read && !self.internal_topics.contains(&partition.topic) {
                 log.forget_stored();
             }
             if let Some(progress) = follower.unreported_progress(log) {
