@@ -36,4 +36,7 @@ And a writer that waits for less than a commit takes gets no acknowledgement.
 **A shortcut.** A search now guesses the original's offset from two of its producer's headers, and reads only from there (`replication/log/retry_search/shortcut.rs`). Among 300 segments it finds the first batch in at most three reads, where it took six, each of many segments.
 A guess that fails proves nothing, so the log is then read as before: a batch that is not there still costs the whole search, and so does a producer that writes seldom. **The torture seeds have not been run again.**
 
-**Tests.** `nor_does_a_retry_of_an_old_one`, which failed before the shortcut. Those in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`. `a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s` is expected to fail.
+**Seen again,** in seed 1799570568002 (`unsorted`), at a load average of 60. A repeat of a batch 14 offsets from the log's end took 30 s, and ended as the disks were healed. So the search was short, and must have waited: each of its pieces
+took turns with up to 64 Fetch requests, in the clients' half of the disk's time. That is inferred, not traced. Reads that are no Fetch now get every other turn.
+
+**Tests.** `the_search_for_a_retry_does_not_wait_for_every_consumers_turn`. `nor_does_a_retry_of_an_old_one`, which failed before the shortcut. Those in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`. `a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s` is expected to fail.

@@ -4,6 +4,7 @@
 //!
 //! A client's read waits for at most one piece of a search, however many searches there are. While
 //! clients and backfill both have reads waiting, each gets half of the time, and clients take turns.
+//! Every other turn is for a client's read that is no Fetch, since a producer or a whole coordinator waits for that.
 
 mod demand;
 mod group;
@@ -43,6 +44,7 @@ const QUICKEST_READ: Duration = Duration::from_micros(10);
 pub struct Reads {
     /// One for each Fetch, and for each other read that a client waits for.
     clients: VecDeque<Group>,
+    was_last_a_fetch: bool,
     bulk: Group,
     /// The time that clients' reads have taken while bulk reads waited, and the other way round.
     client_time: Duration,
@@ -110,8 +112,13 @@ impl Reads {
         }
         self.reads_before_search = self.reads_before_search.saturating_sub(1);
         let is_bulks_turn = self.bulk_time < self.client_time && self.bulk.choose(may_go);
-        let next = self.clients.iter_mut().position(|it| !is_bulks_turn && it.choose(may_go));
+        let next =
+            [!self.was_last_a_fetch, self.was_last_a_fetch].into_iter().find_map(|is_fetch| {
+                let is_due = |it: &mut Group| it.is_fetch() == is_fetch && it.choose(may_go);
+                (!is_bulks_turn).then(|| self.clients.iter_mut().position(is_due))?
+            });
         let mut client = next.and_then(|it| self.clients.remove(it));
+        self.was_last_a_fetch = client.as_ref().map_or(self.was_last_a_fetch, Group::is_fetch);
         if client.is_none() && !is_bulks_turn && !self.bulk.choose(may_go) {
             // A search need not wait for reads that must wait themselves.
             self.reads_before_search = 0;

@@ -70,6 +70,10 @@ impl Group {
         self.reads.push_back(read);
     }
 
+    pub fn is_fetch(&self) -> bool {
+        self.allowance.is_some()
+    }
+
     pub fn len(&self) -> usize {
         self.reads.len()
     }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use hawser_model::{Offset, ReplicaId};
 use hawser_storage::fs::FileSystem;
-use hawser_storage::{Change, Command, Completion, Options, Priority, ReadId, WorkQueue};
+use hawser_storage::{
+    Change, Command, Completion, FetchPart, Options, Priority, ReadId, WorkQueue,
+};
 
 use crate::rig::{REPLICA, Rig, batch, offsets, partition, quiet};
 
@@ -82,6 +84,25 @@ fn a_very_slow_disk_reads_scattered_batches_together() {
     let [quick, slow] =
         [1, 60].map(|it| operations_to_read_headers(&mut with_scattered_batches(), 0..10, it));
     assert!(slow + 4 <= quick, "{slow} slow operations, and {quick} quick ones");
+}
+
+#[test]
+fn the_search_for_a_retry_does_not_wait_for_every_consumers_turn() {
+    let mut rig = with_a_segment();
+    let (replica_id, max_bytes) = (REPLICA, 10_000);
+    for consumer in 0..40 {
+        let range = offsets(consumer * 5..200);
+        let parts = vec![FetchPart { id: ReadId(consumer), replica_id, range, max_bytes }];
+        rig.submit(Command::Fetch { parts, max_bytes });
+    }
+    let (id, range, priority) = (ReadId(40), offsets(190..200), Priority::Client);
+    rig.submit(Command::ReadHeaders { id, replica_id, range, priority });
+    rig.heard.clear();
+
+    while rig.work(WorkQueue::Reads) {}
+
+    let place = rig.heard.iter().position(|it| matches!(it, Completion::ReadHeaders { .. }));
+    assert!(place.is_some_and(|it| it <= 1), "{place:?}");
 }
 
 /// What the search for an old retry does. See `journal/bugs/slow-disks-still-stall-a-partition.md`.
