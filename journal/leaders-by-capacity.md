@@ -37,3 +37,45 @@ But a broker in a cgroup of 0.11 of a core held nothing back: it was late in *re
 
 A marked replica's laps are all counted, late or not, and one that is a second late is given up and counted. Their mean must be within half of what would be late.
 The lap goes on until the others have ended it too. Otherwise a quick lap would count as a draw, and a healthy replica would fail on variance alone.
+
+## What it gives
+
+**In a model** of six brokers around the real controller (`controller/tests/stories/shares.rs`), one can take 10 to 85% of its share. Its backlog stays under 8 s at the onset, where it would grow without end.
+In half an hour after that its producers wait under 2% of the time, fewer than 90 leaders change, and it is used to over 60% of what it can take.
+
+**On six real machines** of four cores, whose hosts steal time in bursts, at 140,000 events a second for 80 s. The runs took turns, and the stolen time rose from one to the next, so the waits prove little.
+
+| | p50, p99, ms | cores stolen | replicas that left an ISR | changes of leader |
+|---|---|---|---|---|
+| this | 22, 64 | 0.17 | 0 | 78 |
+| before | 24, 86 | 0.30 | 400 | 138 |
+| this | 30, 119 | 0.40 | 0 | 146 |
+| before | 35, 162 | 0.50 | 400 | 134 |
+
+After a burst the broker took 40 s to get its leaders back, a sixteenth at a time. Steps now grow again once it is well past the level at which it failed.
+
+**In a cgroup,** one broker of six got 0.11 of a core where it needed 0.3, and every fsync took 25 ms. It could not even follow, so the mark was right.
+
+| | before | now |
+|---|---|---|
+| first leaders moved after | 15 s; 20 s | 3 s |
+| marked after | the same | 9 s |
+| the p99 was back at the calm 196 ms after | 15 s; 25 s | 10 s |
+
+**Not measured:** a broker that stays starved on real machines, and 50 of them. The sign from admission has acted on real processes only in a saturated network.
+
+## Wrong guesses
+
+- **That a third is enough to cut.** In the model, a broker with a tenth of the capacity then had a backlog of over 8 s.
+- **That three brokers can test what clears a mark.** With one marked, the other two are not timed, so they owe nothing and excuse nothing. The story passed without its rule until it had six.
+
+## What it costs
+
+A hand-over from a late leader fails the writes that it appended after its successor took over, and those whose commit it does not hear of within 250 ms. Clients retry them. That was 200 of 70,000 requests in the cgroup.
+A new active controller forgets the limits, so a starved broker is overloaded again for a few seconds.
+While all links were turning narrow, the first broker to hold writes back was once taken for overloaded, and handed over five leaders.
+
+## Narrow links and min ISR
+
+When all links fell to a quarter of what the load needs, some partitions went under min ISR in two runs of four. In one a disk had stalled too. In the other's log, one follower left for lagging 1.2 s after the step, and the second followed.
+That gained nothing, since a partition under min ISR takes no write either. So a follower that min ISR needs now has four stall timeouts, by when the round trips have slowed the clock.
