@@ -29,9 +29,9 @@ Only the last was built.
 **Two signs, since one was not enough.** We expected the queue to show in admission, and the heartbeat now has the age of the oldest write that waits there. That is the sign on the 50 machines.
 But a broker in a cgroup of 0.11 of a core held nothing back: it was late in *reading* its sockets, and its commits took 150 ms while its clients waited 500. Its peers' laps show that.
 
-**Whether it is still late** is read from the debt's trend. A debt to which nothing is added falls by 13% in 2 s, so one that has not fallen by 5% still grows at an outlier's rate.
+**Whether it is still late** is read from the debt's trend. A debt to which nothing is added falls by 13% in 2 s, so one that has not fallen by 10% is still being added to.
 
-**In a calm cluster the mark still comes first.** There it ends the trouble within 2 s, and a broker that pauses would otherwise need a third pause.
+**Where the peers take under 50 ms, the mark still comes first.** There it ends the trouble within 2 s.
 
 ## What clears a mark
 
@@ -66,6 +66,8 @@ After a burst the broker took 40 s to get its leaders back, a sixteenth at a tim
 
 ## Wrong guesses
 
+- **That leaders should go first wherever the peers have debts too** (2b6090fe, which the six machines above ran). Eight busy loops were then put on one broker's cores, at 150,000 events a second.
+  The p99 of the median second was 99 ms, against 50 with the mark alone. A starved *follower* delays everybody, and the mark came only after 19 s. Healthy brokers, at 28 ms against 6, lost leaders for nothing.
 - **That a third is enough to cut.** In the model, a broker with a tenth of the capacity then had a backlog of over 8 s.
 - **That three brokers can test what clears a mark.** With one marked, the other two are not timed, so they owe nothing and excuse nothing. The story passed without its rule until it had six.
 

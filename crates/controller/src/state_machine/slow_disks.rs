@@ -92,7 +92,7 @@ impl SlowDisks {
         for id in BTreeSet::from_iter(late.iter().map(|it| it.1.place.broker)) {
             let own = late.iter().filter(|it| it.1.place.broker == id);
             let worst = own.max_by_key(|it| it.1.percent).expect("it has a debt");
-            if testimony.may_be_overload(pending, worst)
+            if testimony.may_be_overload(pending, &worst.1)
                 && shares.relieve(pending, meters, &worst.1)
             {
                 late.retain(|it| it.1.place.broker != id);

@@ -37,7 +37,7 @@ const CUT: f64 = 1.0 / 2.0;
 /// If it is still late with this part of its share, its leaders are not the cause.
 const LEAST_LEVEL: f64 = 1.0 / 8.0;
 /// A debt to which nothing is added falls to 87% in [`SETTLES_IN`].
-const STILL_OWED_PERCENT: u32 = 95;
+const STILL_OWED_PERCENT: u32 = 90;
 /// It gets back this part of its share at a time, and half as much within a quarter of the level at which it failed.
 const RAISE: f64 = 1.0 / 8.0;
 const NEAR_FAILURE: f64 = 1.0 / 4.0;

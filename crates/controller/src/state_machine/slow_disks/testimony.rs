@@ -24,8 +24,8 @@ const BAD_LUCK: u32 = 4;
 /// One of this size is excused only by peers whose own late writes wait more than a third as long.
 const LASTING_PERCENT: u32 = 250;
 const MUCH_LONGER: u32 = 3;
-/// A cluster is busy if a suspect's peers owe this much, or take this long over a write.
-const BUSY_PERCENT: u32 = 25;
+/// A cluster is busy if a suspect's peers take this long over a write. Where they are quicker, commits gain so
+/// much by not waiting for it that the mark comes first.
 const BUSY_WAIT: Duration = Duration::from_millis(50);
 
 /// A report, with the broker that made it.
@@ -67,14 +67,13 @@ impl Testimony {
 
     /// Whether all the broker's disks are late, in a cluster that is itself far from prompt. There its leaders
     /// may be all that is wrong with it, and a replica that is not waited for falls behind, and must be backfilled.
-    pub fn may_be_overload(&self, pending: &PendingImage, &(from, debt): &Accusation) -> bool {
+    pub fn may_be_overload(&self, pending: &PendingImage, debt: &DebtReport) -> bool {
         let id = debt.place.broker;
         let is_late_too = |place| {
             pending.index().disk(place).in_sync == 0
                 || self.worst_about(place).is_some_and(|it| it.1.percent >= debt.percent / BAD_LUCK)
         };
-        (debt.peers_wait >= BUSY_WAIT || self.excuse(pending, id, from).percent >= BUSY_PERCENT)
-            && places_of(pending.broker(id)).all(is_late_too)
+        debt.peers_wait >= BUSY_WAIT && places_of(pending.broker(id)).all(is_late_too)
     }
 
     /// A marked disk keeps up while most leaders find that it keeps pace, and its debt is under half of the limit,
