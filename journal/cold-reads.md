@@ -26,4 +26,6 @@ A client reads adjoining runs of 256 KiB or more past the page cache, if the cac
 - All on a device that has under about 100 MB/s to spare, or lacks operations. There the device is scarcer than the cores.
 - All on a file system that does not say what it has cached.
 
+On a quiet machine `hawser-bench card cold` then took **0.71 s/GB in place of 1.34,** at 1,909 MB/s against 1,733, in one short run each. Kafka was not run beside it, and has taken 0.47 to 0.58 on another machine.
+
 A group that replays a fast device after another has finished reads the device again, where it used to find what the cache had kept.

@@ -1,6 +1,6 @@
 # Network threads that come with the load
 
-Date: 2027-01-04. Status: current, but for the journals' rest, which [one-clock.md](one-clock.md) replaces. First written with the code of commit 5f48517.
+Date: 2027-01-04. Status: current, but for the journals' rest, which [one-clock.md](one-clock.md) replaces, and for [when threads come and what they take](hand-offs.md). First written with the code of commit 5f48517.
 All three designs are in bc4a042, and 45f04ef removed the loser.
 The command lines behind its figures were not recorded.
 
