@@ -30,7 +30,6 @@ impl Workers {
     pub fn for_this_machine() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = if cores < LEAST_CORES { 1 } else { cores.div_ceil(CORES_PER_THREAD) };
-        let threads = std::env::var("HAWSER_W").map_or(threads, |it| it.parse().unwrap());
         Self { threads: threads.min(MOST_THREADS), pool: None }
     }
 
