@@ -93,8 +93,6 @@ Three brokers of eight cores, with 18,000 producers since the generator could op
 
 **One thread is dense's limit.** From 250,000 on it is full, while a broker uses 4.9 of its eight cores. In a busy profile, settling was half of its work, and that is shared out already. Shards that own their requests were not built.
 
-LATE
-
 ## What stands in the way
 
 At the limit of two cores a request costs the cluster 40 to 45 µs, where the prototype needs 17. The prototype ran on another machine. In percent of a profile under overload (busy):

@@ -3,6 +3,9 @@
 //! The allocator keeps freed memory for a few seconds, and meanwhile cuts it into pages for any of a
 //! node's dozens of threads. Their first pages stay nearly empty for good, yet are wholly resident if
 //! they were cut from a used buffer. So a node that has just started gives large blocks back at once.
+//!
+//! Huge pages are off, since they cost an idle node 35 MB. `MIMALLOC_ALLOW_THP=1` turns them on, which
+//! saves a broker of eight busy cores about 5% of its CPU (`journal/hand-offs.md`).
 
 use std::time::Duration;
 
