@@ -22,7 +22,8 @@ The fleet at 60,000 events and 39,000 requests a second, on six brokers, traced 
 
 **A wrong guess:** that there were calls to remove. The broker's thread already served its links and clients itself, and ran each round to completion. Only longer rounds would make fewer.
 
-**io_uring was not built.** In the roofline's prototype, which is nine tenths kernel, it was within 11% of epoll. Here it could replace entering the kernel, finding the file and polling, which were about 4% of a profile.
+**io_uring was not built.** In the roofline's prototype, which is nine tenths kernel, a request took 20.0, 19.1 and 20.0 µs with it and 18.2, 18.1 and 18.9 with epoll, at 30,000 a second.
+Overloaded it took 7.8 to 9.5 against 6.4 to 10.6 (busy). Here it could replace entering the kernel, finding the file and polling, which were about 4% of a profile.
 The rest is TCP. And container runtimes forbid it by default, so it would need a fallback.
 
 ## The two changes
@@ -65,6 +66,8 @@ The first two rows should be alike there, which shows the noise. On six separate
 With 30,000 events a second on three brokers, this build and `ea781db6` both settled at 195 to 200 MB (busy). **So we could not reproduce [the scorecard's rise by a third](scorecard.md#the-fleet-after-the-work-on-waiting-and-cost).**
 That figure is a peak, and one stall of the disks took a broker from 195 to between 260 and 320. We suspect such stalls. The scrub adds 2.5 MB for each disk, since it now checks journal files.
 
+With the packing below, `card small` had 271 MB against 258, and 39 against 36 when idle. Both runs were short, and the host took time from them. **That still misses the target.**
+
 A sampling allocator found 90 MB in use, of 170 MB of heap. The tails had 50 of them, in 83 MB of the allocator's pages. Under overload it was 169 of 350.
 
 | | heap, MB | CPU |
@@ -93,13 +96,17 @@ Three brokers of eight cores, with 18,000 producers since the generator could op
 
 **One thread is dense's limit.** From 250,000 on it is full, while a broker uses 4.9 of its eight cores. In a busy profile, settling was half of its work, and that is shared out already. Shards that own their requests were not built.
 
+**Huge pages stay off,** though they took 250,000 from a miss to a pass for no more memory. `6374142c` turns them on once a broker of five cores or more is busy, and lets four threads settle on eight cores.
+It costs every process 2 MB, and the kernel takes minutes to merge the pages that exist by then. Its only quiet run was spoilt by the host, so `c2264982` reverts it.
+
 ## What stands in the way
 
-At the limit of two cores a request costs the cluster 40 to 45 µs, where the prototype needs 17. The prototype ran on another machine. In percent of a profile under overload (busy):
+At the limit of two cores a request of nearly two events costs the cluster 40 to 45 µs. On the same kind of processor, the prototype needs about 10 for a request of one.
+In percent of a profile under overload (busy):
 
 | TCP and polling | files in memory | scheduling and faults | clients' side | links | the steps | journals | maintenance |
 |---|---|---|---|---|---|---|---|
 | 24 | 14 | 8 | 15 | 5 | 15 | 12 | 4 |
 
-The kernel's 46 are about the prototype's whole cost. In user space no function has 2%, but for `memmove`. At 60,000 a second the same code takes twice as long for a request, since each wake-up finds its caches cold.
+So the kernel's share alone is, for an event, about the prototype's whole cost. In user space no function has 2%, but for `memmove`. At 60,000 a second the same code takes twice as long for a request, since each wake-up finds its caches cold.
 [Blocks](blocks.md), [leaner requests](lean-requests.md), and here other allocators, packing and prefetching each gained a few percent or nothing.
