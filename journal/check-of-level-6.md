@@ -22,7 +22,7 @@ Clones were tried only by the outside scripts, and a mirror's password only by t
 
 | build | trial | result |
 |---|---|---|
-| `4bf12be3` | Java, librdkafka and franz-go, with plain, transactional and read-process-write clients, through 21 kills, pauses, cuts, power cuts, moves, a failed disk and a blackout | Nothing lost, doubled, reordered or torn in 109,549 acknowledged writes. librdkafka's read-process-write clients stood still for about 60 s from the blackout on, which was not traced, and looks like [its known hang](bugs/librdkafka-hangs-after-a-short-blackout.md) |
+| `4bf12be3` | Java, librdkafka and franz-go, with plain, transactional and read-process-write clients, through 21 kills, pauses, cuts, power cuts, moves, a failed disk and a blackout | Nothing lost, doubled, reordered or torn in 109,549 acknowledged writes. librdkafka's read-process-write clients stood still for about 60 s from the blackout on, which was later reproduced and cured: it is [a hang of the client's](bugs/librdkafka-hangs-after-a-short-blackout.md) |
 | `4bf12be3` | The same with sarama, while nodes changed between `ea781db6` and this build 22 times, seven of them back. Then the level was raised, and faults went on | The same, in 111,845 writes. One classic group was still in a rebalance when the run ended, 34 s after its coordinator had been killed. By reading, it awaited the 45 s session of a member that had left, as with Kafka |
 | `4bf12be3` | The checker's `crowd-power-cuts`, `holes-deleting`, `mix-holes`, `sorting-power-cut` and `disks-fill-up` | Passed |
 | `4bf12be3` | `journal-recycled` | `invalid_run`: it waits for files to be sorted and reused, which no longer happens by default. [A patch](results/journal-recycled-needs-sorting.patch) sets the former default. It was not run again |

@@ -26,6 +26,7 @@ That rule had made the guards larger. It refused three kinds of plain use that K
 
 Now that is `broker/late*`, `requests/doubts.rs`, `overtaking.rs` and `late_calls.rs`. The first column includes an estimated 210 lines in handlers. The others leave out what is still there, which shrank by about 40 lines.
 `produce/ownership*` is in no column. So the guards are barely smaller. Most of what is left in `writes.rs` spares KafkaJS or kafka-python 2 a refusal that they do not survive, and a story pins each such line.
+[Closing ahead](#closing-ahead) has since added 16 lines there, and about 40 in the handlers, so they are now no smaller than at `ea781db6`.
 
 ## A connection that has idled
 
@@ -45,7 +46,7 @@ This admits nothing that was refused before: a late copy dies with its connectio
 | aiokafka has changed a topic's configs | At every other broker, the connections with its user and client id that have neither produced nor fetched. The answer waits for those brokers' pongs, for 0.5 s at most |
 | A librdkafka client that is no member commits an offset | The connection that last committed it, if that has the same user and client id, and has only ever rewound |
 
-| [without a fault](results/admin_loops.py), on a busy machine | before | now |
+| without a fault, on a busy machine | before | now |
 |---|---|---|
 | aiokafka lowers and restores a retention, back to back: errors | 24 of 40 | 0 of 40, at a median of 6 ms against 3 |
 | the same, 0.1 s apart | 25 of 40 | 0 of 40 |
@@ -77,6 +78,8 @@ We no longer had those loops, and wrote new ones that give the same errors.
 - **Sparing a connection that has never idled** (`62db09f6` to `f5533546`). Its lowered retention, rewind, or commit behind a rewind was only probed, if its client would show a refusal. That cured the busy loops above.
   We took the mark's absence for proof, but a killed process or a cancelled task gives a request up with no timeout. A tester set a successor's 90 back to 10 within 1.7 s.
   Two narrower versions still let a first commit, a commit behind a rewind, and a lowering behind a real restore through. The last loses records, which is worse than an error that a repeat cures.
+- **Refusing every client's deletion of a group or of all records on a connection that has idled** (`d0ad119a`). No such deletion then passes once it has timed out. But a librdkafka fixture that cleans up every 5 s failed 7 of 8 deletions of its group and 7 of 8 purges, against none.
+- **Refusing kafka-python 3's purge there, with an error** (`7cec6464`). By its source it repeats that after `NOT_LEADER_OR_FOLLOWER`. In our test it raised at the closure that follows the answer.
 
 ## What no rule cures
 

@@ -29,6 +29,10 @@ The round is a barrier at the controller. Once no controller has answered for 3 
 
 **Cost.** Such a write takes one more round trip, waits out a failover of the controller, and waits up to 4 s when the last controller dies. Below level 6 each then waits for the next periodic reports, up to 2 s. Every other request pays a lookup of its connection.
 
+**Tried for reads** (`9322c275`, reverted). The same round before each Fetch of such a user closed the gap: a test in which she read her old records after the thaw passed.
+With one consumer of 500 records a second on a busy machine it cost no latency that we could see (a median of 1.0 ms against 1.2 and 1.4). But when the controllers stood still, that consumer stalled for 2.9 s in both runs, against 34 and 22 ms.
+So every consumer with a login would wait out each failure of a controller, and each broker would ask the controller as often as it is fetched from. That is too much for records which she could have read a moment before.
+
 **What is left.** For the rest of the lease she can read what the broker held before the freeze, all of which she could read then. A stranger in an open cluster does not wait, since every cluster of one replica would pay for that. He can still write to a topic that was deleted during the freeze.
 
 **Tests.** `nor_does_a_thawed_broker_that_has_heard_no_other_node_take_a_revoked_users_write` was expected to fail until then. `a_lone_holder_waits_for_no_timer_whether_or_not_a_controller_answers`.

@@ -1,8 +1,8 @@
 # A restart or a move of any coordinator can hang a transactional producer of kafka-python 2.2 or 2.3
 
-Status: open
+Status: not fixed
 
-Open under every client id if any coordinator moves, or a coordinator's broker stops or dies. It hangs with Kafka too. Moves of its transaction coordinator alone are fixed only in part: a tester's producers, which sent offsets and sometimes aborted, hung four times in two runs, when the group's coordinator closed their connection. One hung with Kafka.
+It remains under every client id if any coordinator moves, or a coordinator's broker stops or dies. It hangs with Kafka too. Moves of its transaction coordinator alone are fixed only in part: a tester's producers, which sent offsets and sometimes aborted, hung four times in two runs, when the group's coordinator closed their connection. One hung with Kafka.
 A stall of a stock client, by faults of its own that [the cure for late requests](../late-requests.md) made easier to meet.
 What [a fix](kafka-python-2-hangs-after-an-abort.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 

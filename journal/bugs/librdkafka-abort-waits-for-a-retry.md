@@ -14,5 +14,9 @@ With a batch held up at a former leader, the abort took the whole transaction ti
 **Why no broker can cure it.** The refusal is sent before any broker has heard of the abort, and a commit needs it to be retriable. Hawser may be more exposed than Kafka, since it moves
 partitions by itself, and [may refuse a first write once](../late-requests.md) after a change of leader.
 
+**Seen again,** once in 25 faults, among three producers that abort without a flush. Three seconds after a broker's restart, the log has `Purging and flushing 6 outstanding message(s) prior to abort`, and 1 ms later `drain before retrying` for two partitions.
+Then it has nothing for 60 s, until the messages time out, and the EndTxn is refused as fenced.
+Untried: to answer such an abort of a transaction that has timed out with the error that makes librdkafka take a new epoch. That would spare it the fatal error, though not the wait.
+
 **What an application can do.** Flush before aborting, or give `abort_transaction` a timeout and repeat it while its error is retriable. In the same case the first took 0.5 s, and the second its one timeout of 2 s.
 The next transaction was committed after each.

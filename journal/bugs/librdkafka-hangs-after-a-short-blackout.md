@@ -17,10 +17,14 @@ Against Kafka 4.4, two seconds of refused connections hung all 8 producers that 
 **Fix.** The transaction's coordinator hears of a transaction's first offsets, since the group's coordinator must ask it. If they have not come 3 s after librdkafka's AddOffsetsToTxn, nor an EndTxn, it closes that connection (`broker/coordinators/reminders.rs`).
 The client reconnects, looks the group's coordinator up, and goes on in the same transaction.
 
-| [12 producers](../results/librdkafka_stalls.py), on a busy machine | hung | longest stall, with the second of the blackout |
+| 12 producers on their defaults, on a busy machine | hung | longest stall, with the second of the blackout |
 |---|---|---|
 | 2.16.1, before | 12, in one blackout | over 75 s |
 | 2.16.1, now | 0, in six | 6.3 s |
+| 2.17.0, now | 0, in four | 18.6 s, at the fourth within 45 s. It waits longer before each reconnection, up to 10 s |
+
+Idempotent, transactional, aborting and read-process-write producers then went through 55 kills, stops, pauses, moves and blackouts. One stalled for 60.8 s, in [an abort that waits for a retry](librdkafka-abort-waits-for-a-retry.md), and no other for more than 8.2 s.
+An earlier tester's stalls of 47 to 120 s left no logs. These two hangs are all that we could reproduce.
 
 | rejected by argument | why |
 |---|---|

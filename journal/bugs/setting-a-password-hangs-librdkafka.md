@@ -15,6 +15,6 @@ Over HTTP, about 6 of 1,000 requests that met 30 such changes got 401, and a `ha
 A salt is no secret, since anybody who begins a login is sent it. Deriving it from the cluster's id and the name would have let guesses be prepared before the user exists.
 
 `kafka-configs.sh` draws a new salt, and a node is sent only the salted password, so it cannot tell that it is the same. That ends every login, as a real change does, and an HTTP request that meets it gets 401.
-The producer that then hangs is [woken by its coordinator](librdkafka-hangs-after-a-short-blackout.md). Through five such changes none of 12 producers of 2.16.1 hung, and the longest stall was 5.1 s. So the closures are not spread over time, which would prolong a thief's login.
+The producer that then hangs is [woken by its coordinator](librdkafka-hangs-after-a-short-blackout.md). One such change had hung 9 of 12 producers of 2.16.1. Through five none did now, and the longest stall was 5.1 s. So the closures are not spread over time, which would prolong a thief's login.
 
 **Test.** `setting_the_same_password_again_ends_no_login`.
