@@ -16,6 +16,8 @@ It is not told the device's limits. A setting would be wrong on most machines, a
 
 ## In the model
 
+This section and the next are of the first version.
+
 `storage/pacer/tests.rs`, over twelve seeds. A cloud volume has 131 MB/s, and saves up one refill. The p99 is in ms, as mean and worst, and is 4 without background work (25 on the slow volume).
 
 | the first minute of | to spare, MB/s | gets | p99 |
@@ -52,7 +54,8 @@ Each row is the model just before and after that change. They were not timed apa
 
 ## On real devices
 
-**No move, rebuild, replay or surge has been timed on a quiet machine with this design.**
+**No move, rebuild, replay or surge has had a sound run on a quiet machine with this design.** Before [chance was told from a limit](#telling-chance-from-a-limit), one run of each of two rows lost a third of its time to the host.
+The move got 58% of the spare bandwidth and raised the p99 by 8%. The rebuild got 42%, and tripled it, to 86 ms.
 
 A new broker was filled beside the fleet, on capped loop devices and four busy cores, one run each (`backfill fill --device cloud --event-bytes 8192 --partitions 100`). Copies this small are mostly ramp.
 

@@ -86,7 +86,7 @@ The bytes are 1.43 for each byte stored with one folder, and 1.74 with four. Abo
 
 ## Cloud volumes
 
-`hawser-bench card cloud --seconds 120` on `7c60230f`, quiet, once: 190,000 events a second held, with 1.18 device bytes for a byte and a p99 of 142 ms. The second minute, in reused files, had about 60.
+`hawser-bench card cloud --seconds 120` on `7c60230f`, quiet, once: 190,000 events a second held, with 1.18 device bytes for a byte and a p99 of 142 ms. The second minute, in which some files are reused, had about 60.
 A trace on a loop device shows why the first may be worse: a commit into a new file takes nine or ten operations, with ext4's own journal, and one into a reused file four. Commits were spaced only up to 400 kB, which at that rate is 2,700 operations a second, and then the bytes took the blame.
 
 | a model of that volume at 108 MB/s: p99 in ms, five seeds | up to 400 kB | **up to 1 MB** |
@@ -96,12 +96,14 @@ A trace on a loop device shows why the first may be worse: a commit into a new f
 | 13 | 61 to 62 | 9 |
 
 The model does not reach 142, so this may not be all of it. Checkpoints and indexes were 3% of the bytes.
+On a capped volume of a separate machine, at 170,000 a second, maintenance wrote 12 to 16 MB within one second of each 30. That second had a p99 of 354, and the others 40 to 60. **A job is charged to the budget only after it has run,** so a large checkpoint is not spread out. That is still so.
 
 **Slow fsyncs.** A commit grew beyond 4 MiB only if it took under 64 ms, so fsyncs of 60 ms held a disk to 35 MB/s, and writes queued for a second. It may now take 64 ms longer than a small one.
 
 ## The stall
 
 [Three runs of twelve](one-clock.md#at-full-length) had stood still for 1.5 to 3 s, 42 to 56 s after the load began. We suspected retention's discards. So we counted maintenance's system calls by the second, for 95 s at the fleet's rate for each disk.
-**Nothing changes at that time:** no hole is punched, and truncations and removals stay at about one for each sealed file. The first generation cannot be free before 75 s, and its files are then reused.
+**Nothing changes at that time:** no hole is punched, and truncations and removals stay at about one for each sealed file. The first generation cannot be free before 75 s.
+That holds for this rate only. A disk that fills its files ten times as fast does [punch holes and discard files](bugs/a-hole-keeps-a-journal-file-from-being-reused.md) from the 45th second on.
 
 The probe alone, with the fleet's bytes for 70 s, met no stall either, in one run. On that day the VM's host took up to 73% of its time in bursts of minutes, which raised medians tenfold. So the host is the likely cause, **but no stall has been caught in the act.**
