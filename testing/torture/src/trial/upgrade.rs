@@ -10,7 +10,8 @@ use hawser_harness::{binary, retry_for};
 
 use super::{Setup, Trial, Variety, run};
 use crate::check::Summary;
-use crate::nemesis::{CONTROLLERS, Fault, plan};
+use crate::nemesis::plan::{self, Step};
+use crate::nemesis::{CONTROLLERS, DISKS_PER_BROKER, Fault, Misbehaviour};
 use crate::record::PATIENCE;
 
 /// `rounds` of faults follow each stage. The seed also says whether the second site is upgraded before the
@@ -25,9 +26,14 @@ pub fn upgrade(old: &Path, seed: u64, rounds: u32) -> Result<Summary> {
     let (early, late) = nodes.split_at(CONTROLLERS.len() + 1);
     run(setup, |trial| {
         let mut seeds = seed * 10..;
-        let mut shake = |trial: &mut Trial| {
-            let steps = plan::draw(seeds.next().expect("it has no end"), trial.scope, rounds);
-            steps.iter().try_for_each(|step| trial.take(step)).and_then(|()| trial.heal())
+        let mut shake = |trial: &mut Trial, has_old_brokers: bool| {
+            for step in plan::draw(seeds.next().expect("it has no end"), trial.scope, rounds) {
+                // `ea781db6` stalls then, and is beyond mending. All that clients are told is still checked.
+                if !(has_old_brokers && step == Step::Progress && trial.are_all_disks_sluggish()) {
+                    trial.take(&step)?;
+                }
+            }
+            trial.heal()
         };
         trial.begin_compaction();
         let is_copy_first = seed.is_multiple_of(2);
@@ -36,7 +42,7 @@ pub fn upgrade(old: &Path, seed: u64, rounds: u32) -> Result<Summary> {
         }
         for (binary, nodes) in [(&new, early), (&new, late), (&old, early), (&old, late)] {
             trial.restart_as(binary, nodes)?;
-            shake(trial)?;
+            shake(trial, (binary, nodes) != (&new, late))?;
         }
         trial.restart_as(&new, &nodes)?;
         trial.nemesis.install_command_line(&new);
@@ -44,7 +50,7 @@ pub fn upgrade(old: &Path, seed: u64, rounds: u32) -> Result<Summary> {
         if !is_copy_first {
             trial.upgrade_second_site()?;
         }
-        shake(trial)?;
+        shake(trial, false)?;
         trial.progress_of_all_clients()
     })
 }
@@ -62,6 +68,12 @@ impl Trial {
             self.quorum()?;
         }
         Ok(())
+    }
+
+    fn are_all_disks_sluggish(&self) -> bool {
+        let is_sluggish = |it: &&Fault| matches!(it, Fault::Misbehave(_, Misbehaviour::Sluggish));
+        self.in_force.iter().filter(is_sluggish).count()
+            >= self.scope.brokers as usize * DISKS_PER_BROKER
     }
 
     fn raise_feature_level(&self) -> Result<()> {
