@@ -153,3 +153,10 @@ Every forced election now leaps its leader epoch, as one with a skip did. That s
 | 36157 | An offset was late | By reading, the check. After a setback and a change of coordinator, one sweep dates the offset and the next is just too early, so it takes three where the check allows two. **The check is unchanged** |
 
 Seed 1000000880006506 replays on no commit that is known. `two_controllers_that_lose_an_empty_change_just_after_it_is_published_fork_nothing` stages its description in 36 ways, and none forks. That does not explain the original.
+
+**From `7c60230f` to `16ec5995`,** 3 of 1,500 reckless seeds and one ordinary one failed. None showed a wrong answer, and each passes with its cure. The verdicts are model-labelled.
+
+| seed | how it showed | cause and cure |
+|---|---|---|
+| 1000000031002846, 1000000031002915, 31005144 | No broker served again | A right wait. The controllers lost the founding before any broker had stored it, and asked for `hawser init`, which the simulated operator now runs. In the last, every broker had ignored its first snapshot, since it did not know the cluster time yet, and got no other for 2.3 s |
+| 1000000031004979 | The controllers waited for good | A right wait. One had logged the removal of a broker, and then one of the other two was emptied. The operator counted three, since nobody had heard of that removal |

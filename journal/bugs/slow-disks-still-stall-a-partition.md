@@ -34,7 +34,7 @@ The first two topics began a segment every second or sooner. A search takes time
 And a writer that waits for less than a commit takes gets no acknowledgement.
 
 **A shortcut.** A search now guesses the original's offset from two of its producer's headers, and reads only from there (`replication/log/retry_search/shortcut.rs`). Among 300 segments it finds the first batch in at most three reads, where it took six, each of many segments.
-A guess that fails proves nothing, so the log is then read as before: a batch that is not there still costs the whole search, and so does a producer that writes seldom. **The torture seeds have not been run again.**
+A guess that fails proves nothing, so the log is then read as before: a batch that is not there still costs the whole search, and so does a producer that writes seldom. Those torture seeds have not been run again. **But seed 5 of the variety `sharing`, with eight rounds, stalled so on `4e6f795a`,** in a build of the dev profile at a load average of 60: its producer spent 29.6 s on repeats of old batches, in a topic whose start was being deleted.
 
 **Seen again,** in seed 1799570568002 (`unsorted`), at a load average of 60. A repeat of a batch 14 offsets from the log's end took 30 s, and ended as the disks were healed. So the search was short, and must have waited: each of its pieces
 took turns with up to 64 Fetch requests, in the clients' half of the disk's time. That is inferred, not traced. Reads that are no Fetch now get every other turn.
