@@ -28,7 +28,7 @@ CONTROLLERS = 3
 FIRST_CONTROLLER = 1001
 RETENTION_S = 45
 # From a turn's start until the load's; beyond the measured part of each rate; after the last one.
-START_S, RATE_SLACK_S, END_S = 25, 5, 20
+START_S, RATE_SLACK_S, END_S = 22, 4, 12
 KAFKA_CLUSTER_ID = "aGF3c2VyLXMtcml2YWwtMQ"
 # With ../kafka.properties, this is the scorecard's tuning.
 KAFKA_JVM = (
@@ -55,7 +55,8 @@ class Turn:
         return Path(self.program).is_dir()
 
     def warm_up_s(self) -> int:
-        return 40 if self.is_kafka() else 10
+        """On four cores, Kafka still grows faster after the 40 s that it needs on many."""
+        return 100 if self.is_kafka() else 10
 
     def length_s(self) -> int:
         return START_S + self.warm_up_s() + len(self.rates) * (self.seconds + RATE_SLACK_S) + END_S
