@@ -132,8 +132,7 @@ class Machine:
         http = [] if turn.is_kafka() or turn.program == "stub" else ["localhost:9094"]
         neighbour = self.brokers[self.id % len(self.brokers)]
         sample = [sys.executable, str(HERE / "sample.py"), str(pid_file), "9101", neighbour, *http]
-        export = [self.bench, "export", str(self.data), str(pid_file)]
-        return {"jsonl": sample, "export": export + [f"--metrics={it}" for it in http]}
+        return {"jsonl": sample, "export": [self.bench, "export", str(self.data), str(pid_file)]}
 
     def load(self, turn: Turn) -> list[str]:
         options = {
