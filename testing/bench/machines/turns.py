@@ -59,7 +59,9 @@ class Turn:
         return 100 if self.is_kafka() else 10
 
     def length_s(self) -> int:
-        return START_S + self.warm_up_s() + len(self.rates) * (self.seconds + RATE_SLACK_S) + END_S
+        """A warm-up overruns, since it waits for the last answers of each of its spells."""
+        measured_s = len(self.rates) * (self.seconds + RATE_SLACK_S)
+        return START_S + self.warm_up_s() * 5 // 4 + measured_s + END_S
 
 
 class Machine:
