@@ -7,29 +7,26 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
-- [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
+- [One hole keeps a journal file from being reused](a-hole-keeps-a-journal-file-from-being-reused.md)
+- [The device's budget misses bounds that the pacer before it kept](budget-misses-the-old-pacers-bounds.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
-- [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
-- [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
-- [While a large cluster is founded, a controller can warn of lost decisions](founding-warns-of-lost-decisions.md)
-- [A restart or a move of any coordinator can hang a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [A restore from a read-only store waits, although the disks have room](restore-waits-at-a-read-only-store.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
-- [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
+- [After very slow commits, the queue of writes stays long for over 30 s](slow-commits-leave-a-long-queue.md)
 - [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
-- [A broker that is short of CPU keeps its full share, and its producers fall behind for minutes](starved-broker-keeps-its-share.md)
-- [A transaction of which a batch was given up can still be shown in part](torn-transaction-shows-in-other-partitions.md)
 - [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
+- [Admin calls time out if clients cannot reach the lowest broker, though the nodes can](unreachable-broker-is-named-as-controller.md)
 
 ## Not fixed: no bug, or beyond any cure
 
+- [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [aiokafka's consumer hangs if it is stopped just after its coordinator has moved](aiokafka-cannot-stop-after-its-coordinator-has-moved.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
@@ -37,16 +34,18 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Two seeds of the crash model failed on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 - [The simulator demanded the purge of a partition's last record](final-tombstone-counted-as-overdue.md)
+- [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
+- [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
 - [Java's producer can commit before it has sent its last records](java-commits-before-its-last-records.md)
 - [Java's new consumer loses its next subscription if it is fenced while leaving](java-consumer-loses-its-next-subscription.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
+- [A restart or a move of any coordinator can hang a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [A KafkaJS consumer stops reading while all controllers and a broker are down](kafkajs-reads-nothing-without-controllers.md)
 - [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)
 - [A late request passes behind a proxy if it looks like plain use](late-change-looks-like-a-timely-one.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [librdkafka's abort waits for a retry that it never sends](librdkafka-abort-waits-for-a-retry.md)
-- [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md)
 - [librdkafka's consumer deadlocks if a blackout follows a change of leader](librdkafka-reader-deadlocks-at-a-blackout.md)
 - [A request that is over a limit closes its connection](oversized-request-closes-its-connection.md)
 - [A test's paused broker answered](paused-broker-answers.md)
@@ -440,6 +439,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A topic's page said that every replica was in sync, above one that was moving in](topic-page-hides-its-move.md)
 - [A transaction of which a batch was given up was shown if its commit had no marker yet, or if lost headers left doubt](torn-transaction-is-not-always-hidden.md)
 - [A transaction that an unclean election tore kept its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
+- [A transaction of which a batch was given up can still be shown in part](torn-transaction-shows-in-other-partitions.md)
 - [Two processes shared a range of producer ids after the controllers had forgotten a broker's start](two-processes-share-a-range-of-producer-ids.md)
 - [A partition forgot transactional producers, once 147,456 had expired there](unarchived-producers-are-forgotten.md)
 - [An unclean election took the earliest offset below an acknowledged DeleteRecords](unclean-election-takes-earliest-offset-back.md)
@@ -527,6 +527,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Records were kept longer if the cluster time went back twice](date-outlives-a-second-restore.md)
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
 - [A dead broker that was listed under a live one's address hung kcat](dead-broker-under-a-live-address.md)
+- [The dead letter of a large record stopped its share group](dead-letter-outgrew-its-topic.md)
 - [A dead group member stayed while coordinators kept changing](dead-member-outlives-coordinator-changes.md)
 - [A broker that stopped hearing the active controller just as it registered stayed out](deaf-broker-keeps-registering.md)
 - [Requests that waited took far more memory than they were charged for](decoded-requests-escape-the-budget.md)
@@ -555,6 +556,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
 - [After a salvage a leader ignored a broker that had been given its old epoch again](follower-with-the-same-epoch-is-ignored.md)
 - [Once a cluster had been taken for a copy, each lost upload hid earlier objects](fork-mark-is-permanent.md)
+- [While a large cluster is founded, a controller can warn of lost decisions](founding-warns-of-lost-decisions.md)
 - [franz-go was taken for KafkaJS, and its transactions failed](franz-go-taken-for-kafkajs.md)
 - [A copy on full disks never freed them](full-copy-never-frees-its-disks.md)
 - [A full file system stopped a controller whose metadata grew, or that could not overwrite in place](full-copy-on-write-controller.md)
@@ -615,6 +617,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that had lost the controllers kept naming itself as the coordinator](left-behind-broker-keeps-its-clients.md)
 - [On a slow disk, a search that was left over kept a later retry from ever being answered](left-over-search-holds-up-a-retry.md)
 - [A test of librdkafka failed now and then on a delivery without an offset](librdkafka-acknowledges-without-an-offset.md)
+- [librdkafka hung in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md)
 - [Light writes kept every large one out, on slow disks](light-writes-keep-a-large-one-out.md)
 - [A store that had two names was taken for its own rival, and renamed](linked-store-is-superseded.md)
 - [Hundreds of TLS links that opened together evicted each other](links-that-open-together-evict-each-other.md)
@@ -737,6 +740,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)
 - [A second salvage disowned the brokers that had seen the first](second-salvage-disowns-the-first.md)
 - [With logins on, `hawser resume` could not reach brokers that waited for it](secured-cluster-cannot-be-resumed.md)
+- [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
+- [Share fetches escaped quotas](share-fetches-escaped-quotas.md)
 - [After one long suspension, each short one delayed all expiry by as long](short-suspensions-repeat-a-long-one.md)
 - [The simulator waited for a change of settings that a late blackout had lost](simulator-loses-its-last-request.md)
 - [The simulator overlooked a salvage if no broker had heard the last decision](simulator-overlooks-a-salvage.md)
@@ -756,6 +761,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A killed upload left records in a folder store for good](staged-file-outlives-its-topic.md)
 - [A broker that had not heard restored controllers put a healthy one in doubt about its users, again and again](stale-broker-raises-doubt-after-a-restore.md)
 - [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
+- [A broker that is short of CPU keeps its full share, and its producers fall behind for minutes](starved-broker-keeps-its-share.md)
 - [`hawser status` advised a `remove-broker` without saying that another partition could hold it up](status-advises-a-refused-removal.md)
 - [A partition that waited for absent holders took no writes, and raised no alert](status-hides-refused-writes.md)
 - [The status offered a loss where removing a broker would have lost nothing](status-offers-a-needless-loss.md)
