@@ -73,7 +73,7 @@ These are from the model. Changes were added in turn, and some two at a time, so
 ## What is still weak
 
 - **The first correction may be felt.** A new topic is placed before its traffic is known, so the fleet's replicas move about a minute in. In three runs of the scorecard's `fleet` on a quiet machine, with all disks on one device, the skew fell from 1.28 to 1.10,
-  but the p99 was 393, 34 and 338 ms, against 28 on an earlier commit. Other changes lay between the two, and the cause was not traced. A plan's moves all began at once. Unasked, they now begin with 2% of the traffic each second.
+  but the p99 was 393, 34 and 338 ms, against 28 on an earlier commit. Other changes lay between the two, and the cause was not traced. A plan's moves all began at once. Unasked, they now begin with 2% of the traffic each second. What that gains was not timed.
 - In 2 of 240 random loads a broker stayed at 1.17. We did not trace them. Both had a partition near a whole share, and topics of one or two replicas. No replica is moved for the sake of its leader, except for reads.
 - Noise carries a bin over its threshold now and then. After a shift had settled, the next 15 minutes moved something in a sixth of the cases, mostly under 30 leaders or replicas, and once 105. Without noise, nothing moves.
 - All brokers count as equally fast. One that is short of processor time [hands over leaders](leaders-by-capacity.md), but keeps its replicas.

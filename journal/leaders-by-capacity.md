@@ -43,16 +43,27 @@ The lap goes on until the others have ended it too. Otherwise a quick lap would 
 **In a model** of six brokers around the real controller (`controller/tests/stories/shares.rs`), one can take 10 to 85% of its share. Its backlog stays under 8 s at the onset, where it would grow without end.
 In half an hour after that its producers wait under 2% of the time, fewer than 90 leaders change, and it is used to over 60% of what it can take.
 
-**On six real machines** of four cores, whose hosts steal time in bursts, at 140,000 events a second for 80 s. The runs took turns, and the stolen time rose from one to the next, so the waits prove little.
+**On six real machines, with eight busy loops on one broker's four cores** for 55 s, at 150,000 events a second. One run each, in two sittings.
+
+| | p50, p99, ms | |
+|---|---|---|
+| `ea781db6` | 76, 823 | |
+| `7c60230f` | 23, 272; 27, 225 | marked at once. 1,087 requests timed out in the second |
+| leaders first (2b6090fe) | 35, 332 | marked after 19 s |
+| now | 25, 262 | marked at once, and calm after 4 s. No request timed out |
+
+So this is no quicker than before there. **The mark was still cleared too soon,** after 46 s and with the loops running, which cost 4 s at 120 to 430 ms. We think that a broker without leaders is quick on average, and late only in its tail. The trial goes by the mean.
+
+**With 2b6090fe, on six real machines** of four cores, whose hosts steal time in bursts, at 140,000 events a second for 80 s. The runs took turns, and the stolen time rose from one to the next, so the waits prove little.
 
 | | p50, p99, ms | cores stolen | replicas that left an ISR | changes of leader |
 |---|---|---|---|---|
-| this | 22, 64 | 0.17 | 0 | 78 |
+| leaders first | 22, 64 | 0.17 | 0 | 78 |
 | before | 24, 86 | 0.30 | 400 | 138 |
-| this | 30, 119 | 0.40 | 0 | 146 |
+| leaders first | 30, 119 | 0.40 | 0 | 146 |
 | before | 35, 162 | 0.50 | 400 | 134 |
 
-After a burst the broker took 40 s to get its leaders back, a sixteenth at a time. Steps now grow again once it is well past the level at which it failed.
+Today's code marks in such bursts, as before, since the peers are quick. After a burst the broker took 40 s to get its leaders back, a sixteenth at a time. Steps now grow again once it is well past the level at which it failed.
 
 **In a cgroup,** one broker of six got 0.11 of a core where it needed 0.3, and every fsync took 25 ms. It could not even follow, so the mark was right.
 
@@ -62,7 +73,9 @@ After a burst the broker took 40 s to get its leaders back, a sixteenth at a tim
 | marked after | the same | 9 s |
 | the p99 was back at the calm 196 ms after | 15 s; 25 s | 10 s |
 
-**Not measured:** a broker that stays starved on real machines, and 50 of them. The sign from admission has acted on real processes only in a saturated network.
+With the final code, a disk that is slower by 20 or 100 ms, a broker with two such disks, and one that pauses were each marked within 4 s. After that no write took over 100 ms.
+
+**Not measured: the 50 machines,** which are the only place where the peers took over 50 ms without staging. The sign from admission has acted on real processes only in a saturated network.
 
 ## Wrong guesses
 
@@ -75,9 +88,10 @@ After a burst the broker took 40 s to get its leaders back, a sixteenth at a tim
 
 A hand-over from a late leader fails the writes that it appended after its successor took over, and those whose commit it does not hear of within 250 ms. Clients retry them. That was 200 of 70,000 requests in the cgroup.
 A new active controller forgets the limits, so a starved broker is overloaded again for a few seconds.
-While all links were turning narrow, the first broker to hold writes back was once taken for overloaded, and handed over five leaders.
+While all links were turning narrow, the first broker to hold writes back was taken for overloaded in two runs of seven, and handed over five leaders.
 
 ## Narrow links and min ISR
 
 When all links fell to a quarter of what the load needs, some partitions went under min ISR in two runs of four. In one a disk had stalled too. In the other's log, one follower left for lagging 1.2 s after the step, and the second followed.
 That gained nothing, since a partition under min ISR takes no write either. So a follower that min ISR needs now has four stall timeouts, by when the round trips have slowed the clock.
+In three runs since, no write was refused under min ISR. Up to half of the ISRs still shrank to two.

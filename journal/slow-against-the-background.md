@@ -46,11 +46,11 @@ A slow leader under 50 MB/s had a longest wait of 0.8 s. A cluster of `ea781db6`
 ## What still removes a replica without a fault
 
 - **Overload on a shared core.** Three brokers on one core marked nobody at 40,000 and 80,000 events a second. At 160,000, with a load of 178 on the machine, one took 476 ms against its peers' 59, and was marked.
-  It really was that much slower. A first stage that only moves leaders might do there, and was not built.
+  It really was that much slower. A first stage that only moves leaders [has been built since](leaders-by-capacity.md), and not tried on that case.
 - **Chance.** In the simulator, brokers that are stopped at random marked one of them in 96 minutes, before the least weight fell from a quarter to an eighth.
 - **A sudden step in the network.** A step to a round trip of 600 ms moved leaders and marked a broker. All the load was taken from the second third on.
 - **A link with a quarter of the bandwidth needed.** In the first 2 s leaders hand over and ISRs shrink, as on `b40d1411`. In one run of two, 166 writes were refused under min ISR. The window narrows as it should.
-  We think that TCP delivers nothing on some connections for over a second, which no leader can tell from a cut, but have no trace. Nothing was tried for it.
+  We think that TCP delivers nothing on some connections for over a second, which no leader can tell from a cut, but have no trace. [Since then](leaders-by-capacity.md#narrow-links-and-min-isr), the last follower stays.
 
 A broker whose host steals its CPU took 1.5 times as long as its peers on those 50 machines. It is not marked, and should not be: the mark costs a replica.
 
@@ -76,4 +76,5 @@ Clients that share a user then wait for one hash. A fleet in which each client h
 | SCRAM, four connections accepted in each round | 4 s | 97, 896 |
 
 **The aim that the quiet tenant's p99 at most doubles is missed.** The brokers use 1.5 to 1.7 of their two cores before the stampede, and all during it.
-Neither [attempt](results/slow-replicas/paced-handshakes.patch) changed the factor of ten, so both were left out. To stay within the spare cores, logins would have to be spread over longer than the clients wait.
+Neither [attempt](results/slow-replicas/paced-handshakes.patch) changed the factor of ten, so both were left out. On a machine of its own, at `16ec5995`, it went from 55 to 1,116 ms with PLAIN, and from 23 to 794 with SCRAM, as the brokers went from 1.5 or 1.8 cores to 1.9. Four replaying readers took it from 18 to 78 there, at 1.85 cores. Those are single runs, and the host stole time in bursts.
+To stay within the spare cores, logins would have to be spread over longer than the clients wait.
