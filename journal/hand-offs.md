@@ -97,7 +97,15 @@ Three brokers of eight cores, with 18,000 producers since the generator could op
 **One thread is dense's limit.** From 250,000 on it is full, while a broker uses 4.9 of its eight cores. In a busy profile, settling was half of its work, and that is shared out already. Shards that own their requests were not built.
 
 **Huge pages stay off,** though they took 250,000 from a miss to a pass for no more memory. `6374142c` turns them on once a broker of five cores or more is busy, and lets four threads settle on eight cores.
-It costs every process 2 MB, and the kernel takes minutes to merge the pages that exist by then. Its only quiet run was spoilt by the host, so `c2264982` reverts it.
+It costs every process 2 MB, and `c2264982` reverts it. In quiet runs of 7 s neither part gained. We suppose that the heap has its small pages by then, which the kernel merges only slowly.
+
+| p50 / p99, with packing | 250,000 | 300,000 |
+|---|---|---|
+| no huge pages | 62 / 98 | 77 / 126 |
+| huge pages once busy | 82 / 145 | 113 / 217 |
+| and four threads | 62 / 119 | 85 / 146 |
+
+These rows differ about as much as those above, so the gain of huge pages from the start needs more runs too.
 
 ## What stands in the way
 
