@@ -104,6 +104,6 @@ On a capped volume of a separate machine, at 170,000 a second, maintenance wrote
 
 [Three runs of twelve](one-clock.md#at-full-length) had stood still for 1.5 to 3 s, 42 to 56 s after the load began. We suspected retention's discards. So we counted maintenance's system calls by the second, for 95 s at the fleet's rate for each disk.
 **Nothing changes at that time:** no hole is punched, and truncations and removals stay at about one for each sealed file. The first generation cannot be free before 75 s.
-That holds for this rate only. A disk that fills its files ten times as fast does [punch holes and discard files](bugs/a-hole-keeps-a-journal-file-from-being-reused.md) from the 45th second on.
+That holds for this rate only. A disk that fills its files ten times as fast does punch holes, and [discarded those files](bugs/a-hole-keeps-a-journal-file-from-being-reused.md) from the 45th second on.
 
 The probe alone, with the fleet's bytes for 70 s, met no stall either, in one run. On that day the VM's host took up to 73% of its time in bursts of minutes, which raised medians tenfold. So the host is the likely cause, **but no stall has been caught in the act.**

@@ -87,7 +87,11 @@ fn prepare(folder: &Folder, id: JournalId, size: Size, names: [Name; 2]) -> io::
     let make = |name: Name, salt, size: u64, mut bytes: BytesMut| {
         let file = folder.open_or_create(name)?;
         let used_bytes = file.size()?;
-        if used_bytes > size { file.resize(size) } else { file.allocate(size) }?;
+        if used_bytes > size {
+            file.resize(size)?;
+        }
+        // This also fills a spare's holes.
+        file.allocate(size)?;
         mark_end(salt, 0, id.at(BLOCK), &mut bytes);
         file.write_at(0, &bytes).and_then(|()| file.sync()).map(|()| used_bytes)
     };

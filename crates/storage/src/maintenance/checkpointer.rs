@@ -33,6 +33,8 @@ use crate::state_file::{StateFile, names};
 const LEAST_INLINE_BYTES: u64 = 2048;
 /// Recovery may have this many more files to replay, because a checkpoint was put off.
 const MOST_GRACE_FILES: u64 = 7;
+/// A freed file is reused only if its holes are at most its size divided by this. They take new space again.
+const MOST_HOLES_OF_A_SPARE: u64 = 8;
 
 pub struct Checkpointer {
     files: CheckpointFiles,
@@ -177,9 +179,8 @@ impl Checkpointer {
                     self.rests_until = cx.now.instant + options.tick * grace as u32;
                     (cx.commits.checkpointed, cx.commits.grace_files) = (head, grace as usize);
                     cx.allocator.checkpoint_bytes = bytes.len() as u64;
-                    // A file with holes cannot be reused.
                     let with_holes = (self.freed).extract_if(.., |(_, end, punched)| {
-                        punched.is_some_and(|it| it.bytes != *end)
+                        punched.is_some_and(|it| it.bytes < *end - *end / MOST_HOLES_OF_A_SPARE)
                     });
                     for (id, ..) in with_holes {
                         cx.catalog.garbage.extend([Name::Index(id), Name::Journal(id)]);

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::Offset;
+use hawser_model::{Offset, ReplicaId};
+use hawser_storage::fs::{Access, FileSystem};
 use hawser_storage::{Change, Options};
 
 use crate::mending::append_singly;
-use crate::rig::{REPLICA, Rig, batches};
+use crate::rig::{REPLICA, Rig, batches, partition};
 
 #[test]
 fn an_empty_disk_takes_at_most_16_mb() {
@@ -91,4 +92,50 @@ fn reused_files_keep_neither_deleted_records_nor_their_space() {
         assert_eq!((0..end).find_map(|offset| rig.try_find("", offset)), None);
         assert_eq!(journal_bytes(&rig), when_new);
     }
+}
+
+#[test]
+fn a_file_in_which_a_few_batches_have_been_erased_is_reused() {
+    const OWN: u64 = 300;
+    const OTHERS: u64 = 30;
+    let (replica_id, roomy) = (ReplicaId::new(18), roomy());
+    let options = Options {
+        sort_delay: None,
+        journal_file_bytes: 256 << 10,
+        segment_bytes: 1 << 30,
+        ..roomy
+    };
+    let mut rig = Rig::with(options);
+    rig.write(Change::Create { replica_id, partition: partition(replica_id) });
+    for n in 0..12 {
+        let (batches, committed) =
+            (batches(OTHERS * n..OTHERS * (n + 1)).into(), Offset::new(OTHERS * (n + 1)));
+        rig.append(OWN * n..OWN * (n + 1));
+        rig.write(Change::Append { replica_id, batches, committed });
+    }
+    let mut end = 12 * OWN;
+    rig.save(end, b"state");
+    rig.write(Change::Delete { replica_id });
+    for _ in 0..3 {
+        rig.seal();
+        rig.pass(Duration::from_secs(60));
+    }
+    let has_holes = |name: &String| {
+        let file = rig.memory.open(name, Access::Buffered).unwrap();
+        file.used_bytes().unwrap() < file.size().unwrap()
+    };
+    let sealed = rig.files(".journal").split_last().unwrap().1.to_vec();
+    assert!(sealed.len() > 4 && sealed.iter().all(has_holes), "{:?}", rig.memory.files());
+
+    rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(end) });
+    rig.pass(rig.options.tick * 5);
+
+    assert!(sealed.iter().any(|it| rig.files(".journal").contains(it)), "none is kept as a spare");
+    while sealed.iter().any(|it| rig.files(".journal").contains(it)) {
+        assert!(end < 30 * OWN, "the spares are not used");
+        rig.append(end..end + OWN);
+        end += OWN;
+    }
+    assert!(rig.restart().replicas.iter().all(|it| it.missing.is_empty()));
+    assert_eq!(rig.read(12 * OWN..end), Ok(batches(12 * OWN..end)));
 }
