@@ -159,7 +159,10 @@ impl BadSectorFile {
             if !self.read_block(start, zeros)? {
                 let size = self.inner.size()?;
                 self.inner.write_at(start, zeros)?;
-                self.inner.resize(size)?;
+                // A resize reads the file's last block, which may be another bad one.
+                if start + BLOCK > size {
+                    self.inner.resize(size)?;
+                }
                 has_mended = true;
             }
         }
@@ -273,6 +276,17 @@ mod tests {
 
         let expected = [&[1; 2 * BLOCK_BYTES][..], &[0; 100], &[2; 5]].concat();
         assert!(memory.read("file").unwrap() == expected);
+    }
+
+    #[test]
+    fn it_does_so_although_the_last_block_is_bad_too() {
+        let (memory, file) = file_of_ones();
+        [0, 2].into_iter().for_each(|block| memory.spoil_block("file", block * BLOCK));
+
+        file.write_at(10, &[2; 5]).unwrap();
+
+        assert_eq!(file.read_new(9, 7).unwrap(), [0, 2, 2, 2, 2, 2, 0]);
+        assert_eq!(file.size().unwrap(), SIZE as u64);
     }
 
     #[test]
