@@ -70,6 +70,9 @@ Runs of 5 or 6 s on a 32-core VM that ran nothing else, in turns, at `4f4d8218`'
 We kept the turns. **They gain no time,** but a tenth of the fleet's bytes and three tenths of the depot's, and some CPU, though those ranges overlap. We had expected a median of 10.7. A commit takes over a round even among six, so the turns overlap.
 The baton adds a wake-up to the very chain that is the limit. A broker with a device for each disk is unchanged.
 
+At full length (`hawser-bench card fleet`, quiet, once, with others' changes) the turns had a p50 of 13.2, a p99 of 39 and a p99.9 of 94, 115 µs an event and 1.69 bytes for a byte. Before, on another day, those were 11.8 to 13.8, 26 to 52, 41 to 191, 107 to 114 and 1.82 to 1.97.
+**So only the bytes are shown to have fallen.** No stall in it was over 0.09 s.
+
 ## What stands in the way
 
 | ms of the fleet's median | four folders | one |
@@ -95,7 +98,8 @@ A trace on a loop device shows why the first may be worse: a commit into a new f
 | 11 | 11 to 26 | 8 to 9 |
 | 13 | 61 to 62 | 9 |
 
-The model does not reach 142, so this may not be all of it. Checkpoints and indexes were 3% of the bytes.
+**On the real row it changed nothing:** a second quiet run, with the larger commits, had the same p99 of 142, all from the first minute. That cause is untraced. The first moves of the balancer, and the burst below, are our suspects.
+Checkpoints and indexes were 3% of the bytes.
 On a capped volume of a separate machine, at 170,000 a second, maintenance wrote 12 to 16 MB within one second of each 30. That second had a p99 of 354, and the others 40 to 60. **A job is charged to the budget only after it has run,** so a large checkpoint is not spread out. That is still so.
 
 **Slow fsyncs.** A commit grew beyond 4 MiB only if it took under 64 ms, so fsyncs of 60 ms held a disk to 35 MB/s, and writes queued for a second. It may now take 64 ms longer than a small one.
