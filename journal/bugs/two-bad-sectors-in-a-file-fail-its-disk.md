@@ -2,7 +2,7 @@
 
 Status: fixed, other
 
-It lost nothing. Seed 116 of the storage model's `lost_blocks_and_files_are_never_served_and_never_hidden` met it, once a change to the reuse of files had altered that seed's course. The scrub mended a state file from its twin, and the disk failed with an I/O error.
+It lost nothing. Seed 116 of the storage model's `lost_blocks_and_files_are_never_served_and_never_hidden` met it, once other changes had altered that seed's course. The scrub mended a state file from its twin, and the disk failed with an I/O error.
 
 **Cause.** A write that begins or ends in a bad block first overwrites that block whole, and then cuts the file back to its size. It did that even if the file had not grown, and a cut reads the last block, which was bad too.
 
