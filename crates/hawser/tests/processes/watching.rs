@@ -170,21 +170,25 @@ fn the_alerts_the_dashboard_and_the_guides_name_only_metrics_that_exist() -> Res
         let is_metric = |word: &&str| word.starts_with("hawser_") || word.starts_with("process_");
         let names: Vec<_> = words.filter(is_metric).map(str::to_owned).collect();
         assert!(names.len() > 10, "{file} names hardly any metric");
-        missing.extend(names);
+        missing.extend(names.into_iter().map(|name| (name, guides.contains(&file))));
     }
     let authority = hawser_harness::Authority::new()?;
     let with_tls = one_broker().set("tls.certificate", authority.issue("node")?).start()?;
     let copy = one_broker().start()?;
     say(&copy, &format!("mirror create old --from {}", cluster.bootstrap()))?;
     let scraped = wait_until("every metric to be seen", || {
-        for metrics in cluster
-            .nodes()
-            .iter()
-            .chain(with_tls.nodes())
-            .chain(copy.nodes())
-            .filter_map(|node| node.metrics().ok())
+        let nodes = cluster.nodes().iter().chain(with_tls.nodes()).chain(copy.nodes());
+        for (metrics, text) in nodes.filter_map(|it| it.metrics().ok().zip(it.get("/metrics").ok()))
         {
-            missing.retain(|name| metrics.sum(name).is_none());
+            // Some have series only during a trouble. Only a guide may name a histogram as a whole.
+            let is = |name: &str, kind| text.contains(&format!("# TYPE {name} {kind}\n"));
+            missing.retain(|(name, is_in_guide)| {
+                let exists = metrics.sum(name).is_some()
+                    || is(name, "gauge")
+                    || is(name, "counter")
+                    || (*is_in_guide && is(name, "histogram"));
+                !exists
+            });
         }
         missing.is_empty()
     });
