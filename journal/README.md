@@ -94,6 +94,8 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [One state for each producer, and one function](producer-state-machine.md)
 - [One place for what differs by client](client-profiles.md)
 - [Compaction on which copies cannot disagree](compaction.md)
+- [The members of share groups](share-membership.md)
+- [Share groups: delivery, its state, and dead letters](share-delivery.md)
 
 ## Security
 
@@ -119,6 +121,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Runs on 150 and 500 machines](many-machines.md)
 - [The fleet and Tidewater on separate machines](fleet-on-machines.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [The number, on six machines](the-number.md)
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
 - [What a sequence number proves](producer-sequences.md)
@@ -127,6 +130,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Admission by what can be served](admission-by-connection.md)
 - [Comparing replicas with each other](slow-replicas.md)
 - [A slow replica, against what the others show](slow-against-the-background.md)
+- [Leaders by what a broker can take](leaders-by-capacity.md)
 - [Pushing back on clients](pushing-back.md)
 - [A retry storm, and taking turns on the link](retry-storm.md)
 - [How a broker's work is dealt to threads](threads.md)
@@ -146,20 +150,27 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [A slimmer step, the sleeps, and why a dense broker needs shards](slim-step.md)
 - [Shards under one owner](shards.md)
 - [One clock for a write](one-clock.md)
+- [What a group commit costs a device, and a budget for each](one-device.md)
+- [A large checkpoint writes only what has changed](checkpoints-in-chunks.md)
 - [Sort only what pays](sorting-on-demand.md)
 - [Blocks in place of batches, and what a batch costs without them](blocks.md)
 - [Lean requests: the connection's task, Fetch, the archive and the build](lean-requests.md)
+- [Hand-offs, system calls and memory](hand-offs.md)
+- [Cold reads of large batches](cold-reads.md)
 - [The scale targets on one machine](scale-on-one-machine.md)
 
 ## Seeing
 
 - [A console that asks only while somebody looks](console.md)
 - [Counting who causes the load, and showing messages](usage.md)
+- [Saying why a group lags, and why writes are slow](causes-of-lags-and-slow-writes.md)
 
 ## Operating
 
 - [Quotas, and clients that mean harm](quotas.md)
 - [The command line and the runbooks](operating.md)
+- [A chart for production](the-chart.md)
+- [Bounds on tenants' topics](topic-policy.md)
 
 ## Bugs, by what found them
 
@@ -174,6 +185,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Feature level 5, checked from outside](check-of-level-5.md)
 - [The tests that level 6 changed, read a second time](second-reading-of-level-6.md)
 - [Feature level 6, tried by somebody who wrote none of it](check-of-level-6.md)
+- [The speed work, share groups and the upgrade, tried by somebody who wrote none of them](check-of-share-groups-and-the-upgrade.md)
 - [What the fixes of feature level 5 cost](cost-of-level-5.md)
 - [Past runs of the checks](past-verification.md)
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)
