@@ -7,7 +7,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
-- [One hole keeps a journal file from being reused](a-hole-keeps-a-journal-file-from-being-reused.md)
 - [The device's budget misses bounds that the pacer before it kept](budget-misses-the-old-pacers-bounds.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
@@ -460,6 +459,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [One hole kept a journal file from being reused](a-hole-keeps-a-journal-file-from-being-reused.md)
 - [An abandoned `hawser controller recover` could still start a recovery](abandoned-consent-starts-a-recovery.md)
 - [A mass reconnect with PLAIN locked the fleet out](abandoned-logins-keep-everyone-out.md)
 - [The reads of clients that had gone held up all others](abandoned-reads-hold-up-a-disk.md)
@@ -781,6 +781,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A transaction stayed open for good after its coordinator's log was lost](transaction-stays-open-after-coordinator-loss.md)
 - [The status was healthy while a controller carried a blocked link](tunnel-hides-a-blocked-link.md)
 - [A user with many connections got most turns, and could take all fetch sessions](turns-go-by-connection.md)
+- [Two bad sectors in one file could take its disk offline](two-bad-sectors-in-a-file-fail-its-disk.md)
 - [`hawser elect-unclean` did not name the skipped offsets](unclean-election-does-not-name-skips.md)
 - [`hawser elect-unclean` named only the torn transactions that it hid](unclean-election-names-only-hidden-transactions.md)
 - [An unclean election lost records that it did not name](unclean-election-understates-its-loss.md)
