@@ -346,9 +346,10 @@ fn disk_for_new_replica(mover: &Mover, id: PartitionId, broker: NodeId) -> Outco
         pending.cluster().broker(broker).into_iter().flat_map(|it| listed_disks(pending, it));
     let usable =
         disks.filter(|&it| pending.health(it) != Health::Gone && mover.has_free_space(id, it));
-    match usable
-        .min_by_key(|&it| (pending.health(it) != Health::Healthy, pending.index().disk(it).load))
-    {
+    // A slow disk is the emptiest once it has been evacuated, and repair would undo a move to it.
+    match usable.min_by_key(|&it| {
+        (pending.health(it) != Health::Healthy, pending.is_slow(it), pending.index().disk(it).load)
+    }) {
         Some(disk) => Ok(disk),
         None => {
             let bytes = pending.index().size(id).bytes;
