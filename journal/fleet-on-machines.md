@@ -1,6 +1,6 @@
 # The fleet and Tidewater on separate machines
 
-2027-01-08. Current.
+2027-01-08. Its six brokers are superseded by [the-number.md](the-number.md).
 
 ## The questions
 
