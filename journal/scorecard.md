@@ -112,3 +112,65 @@ Runs of 60 s came before these:
 | `f9ac6bff`, on another VM | 32, 36, 27 | No stall |
 
 The stalls were all on one VM, and no older build ran there, so its device may be the cause, or our writing fewer zeros ahead. One full run above had a stall of 0.25 s at about the same age. Two tries to catch the kernel's stacks caught only the pauses of the warm-up.
+
+## The second card, again a part of one
+
+The machines were VMs of 32 EPYC cores that ran nothing else. **Their hosts stole 20 to 78% of the wanted CPU time in bursts of minutes, on four VMs of the first six,** which spoilt about half of the runs. [The lines](results/second-scorecard.txt) have every figure of the runs below, but for `groups`, `dense` and the two runs of the build between.
+
+### The fleet at full length
+
+Three turns on one VM, each in another order. No run was marked or spoilt, and no ISR shrank. Two later fixes in storage, one of them to the reuse of journal files, were not timed.
+
+| | `535723fe` | `7c60230f` | Kafka | target | |
+|---|---|---|---|---|---|
+| p50 | 14.0, 12.5, 12.4 | 13.9, 13.5, 12.4 | 11.3, 9.9, 9.2 | 0.75 of Kafka's | **missed:** 1.26 |
+| p99 | 28, 23, 22 | 28, 28, 44 | 70, 32, 24 | 0.5 of Kafka's | **missed:** 0.72, and the ranges overlap |
+| p99.9 | 38, 30, 31 | 45, 50, 112 | 130, 57, 43 | 0.5 of Kafka's | **missed:** 0.55 |
+| the worst broker's worst minute | 30, 24, 23 | 29, 30, 57 | 83, 45, 29 | | |
+| µs for an event, of the processes | 140, 113, 110 | 126, 124, 112 | 347, 366, 372 | 0.5 of `ea781db6`'s | **missed:** that took 87 to 102 on other VMs |
+| device bytes for a byte | 1.73, 1.75, 1.76 | 1.94, 1.92, 1.91 | 1.06, 1.01, 1.02 | 1.5 | **missed** |
+| operations for a MB | 180, 185, 187 | 251, 246, 244 | 5.5, 5.5, 5.4 | | |
+| memory, MB | 242, 249, 243 | 300, 323, 307 | about 7,050 | | |
+| drift | 1.08, 1.06, 1.01 | 1.01, 1.03, 1.95 | 0.96, 1.38, 0.97 | 1.25 | met |
+| skew | 1.10 | 1.10 | 1.30 to 1.37 | 1.15 | met |
+| stolen, % | 0.8, 0.2, 0.3 | 0.1, 0.3, 3.8 | 3.2, 1.4, 0.5 | | |
+
+- **Outside the older build's range** are the bytes, the operations, the memory and the p99.9. The median and the CPU are not. The p99 is lower in two turns, and level in one.
+- **The worst tails belong to the runs that lost most to the host,** Kafka's too. In its calmest run Kafka's p99 was 24, beside our 22. So a limit of 5% lets through enough theft to favour us.
+- **`all` cannot be trusted.** It should include the processes' CPU, yet was 100, 70 and 75 beside their 140, 113 and 110, and once 87 beside 112 for `7c60230f`. Our guess is that the kernel samples the machine's time at its ticks, which brokers that wake by a timetable can miss or meet. The 38% rise of the last section is then in doubt too.
+
+`535723fe` then ran two more rows at full length, once each and alone:
+
+| | p50 | p99 | p99.9 | µs | bytes | `ea781db6` on the first card |
+|---|---|---|---|---|---|---|
+| `depot` | 13.4 | 25 | 64 | 133 | 5.4 | 17, 53, 66, 159 µs, 7 bytes |
+| `standard` | 5.6 | 11.6 | 31 | 355 | 4.7 | 6.1 to 6.4, 42 to 53, 106 to 133, 331 µs |
+
+### Short runs
+
+Each is a single run, so none supports a claim. The warm-up shrinks with the run.
+
+| row | build | measured | result | stolen |
+|---|---|---|---|---|
+| `2-cores` | `7c60230f` | 40 s | 92,700 requests a second (142,700 events), p99 98 | none |
+| | `ea781db6` | 40 s | 42,700 (50,000), p99 61. The ratio is 2.2, against a target of 2 | none |
+| `cloud` | `7c60230f` | 2 of 10 minutes | 190,000 a second, p50 15, **p99 142**, 1.18 bytes a byte | none |
+| | between it and `535723fe`, with turns on a device | the same | p50 14, **p99 142**, 1.17 | none |
+| `cold` | `7c60230f` | 10 s | 1.34 µs a KiB, 1,733 MB/s | none |
+| | `762b09a5`, with direct reads | 10 s | 0.71 µs, 1,909 MB/s. Kafka was not run | none |
+| `move` | `6c8e04a9` | 50 s | 58% of the spare bandwidth; p99 rose 1.08 times | 37% |
+| `rebuild` | `6c8e04a9` | 50 s | 42%; p99 rose 3.1 times, to 86 | 31% |
+| `small` | `6c8e04a9` | 60 s | 271 MB, and 39 idle | 48% |
+| | `ea781db6` | 45 s | 258 MB, and 36 idle | 9% |
+| `groups` | `7c60230f`, `ea781db6` | 60 s | p99 of 9 and 6 s, which say nothing | 37%, 76% |
+| `dense` | the same two | 40 s | Both failed, for want of file descriptors in the generator | |
+
+- **On `cloud` the tail is in the first minute:** the p99 of the second was 0.37 and 0.28 of it. These runs had only 8 s of warm-up. The cause was not traced.
+- **`dense` cannot run under a hard limit of 20,000 open files.** The generator stops at that many connections, and the run fails with "no answer", which reads as if the brokers were at fault. The card should refuse it at once, and does not yet. [With 18,000 producers](hand-offs.md), in steps of 5 to 7 s, no variant held 300,000 a second within 100 ms.
+- **The stall did not come back.** The system calls of the fleet, made for 70 s without a broker, had none. Nor had a full run of the fleet beside a probe that reads and fsyncs each 10 ms (p50 13.2, p99 39, p99.9 94). It remains untraced.
+
+Still never run at full size: `keys-lz4`, `dead-disk`, `slow-broker`, `4-cores`, `3-to-6`, `join`, `dense`, `dense-tls`, `large`, `cached` and `firehose`. The rows of the table above, `slow-disk`, `kill`, `surge` and `replay` have had only short runs.
+
+### How long a whole card takes
+
+A row of two minutes takes 3.1. A search for the highest rate took 2.6 and 3.8 minutes at a third of its length. From those, one turn should take about 110 minutes for the judged build, 30 for the older one and 20 for Kafka. **Three turns are thus about eight hours, or 250 core-hours, if no host steals.** That is computed, and nobody has run one.
