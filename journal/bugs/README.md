@@ -17,6 +17,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [A restore from a read-only store waits, although the disks have room](restore-waits-at-a-read-only-store.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
+- [One seed in 500 with share groups fails](share-seeds-fail.md)
 - [After very slow commits, the queue of writes stays long for over 30 s](slow-commits-leave-a-long-queue.md)
 - [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
@@ -646,6 +647,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser move` advised a flag that does not exist](move-advises-a-flag-that-does-not-exist.md)
 - [The order of a move off full disks timed out](move-off-full-disks-times-out.md)
 - [A move outran its throttle](move-outruns-its-throttle.md)
+- [A move to a broker with a slow disk was undone at once, each time](move-to-a-slow-disk-is-undone.md)
 - [A move to a disk that was slower than the partition's writes never ended](move-to-slower-disk-never-ends.md)
 - [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)
 - [One AlterReplicaLogDirs hung the controllers for minutes](moves-between-disks-hang-the-controllers.md)
