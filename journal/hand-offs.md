@@ -68,6 +68,9 @@ That figure is a peak, and one stall of the disks took a broker from 195 to betw
 
 With the packing below, `card small` had 271 MB against 258, and 39 against 36 when idle. Both runs were short, and the host took time from them. **That still misses the target.**
 
+On the quiet row `fleet`, in three turns, `535723fe` then had **242, 249 and 243 MB against 300, 323 and 307** for `7c60230f`, at 140, 113 and 110 µs an event against 126, 124 and 112. `ea781db6` has had 222 to 279.
+No run had a stall, so our suspicion was wrong. That build has other work too, such as checkpoints that copy less, and we do not know which change saved the memory.
+
 A sampling allocator found 90 MB in use, of 170 MB of heap. The tails had 50 of them, in 83 MB of the allocator's pages. Under overload it was 169 of 350.
 
 | | heap, MB | CPU |
