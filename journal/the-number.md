@@ -10,7 +10,7 @@ On one machine all brokers share a device and the generator's cores, so only sep
 2. What limits a broker at that rate?
 3. What does it cost to span three zones, 2 ms apart, and to lose one?
 
-**The number is not established: no system held any rate three times within 100 ms.** The best that `535723fe` held for two minutes was 130,000 a second on fast disks and 120,000 on cloud volumes, each in one run of two.
+**The number is not established: no system held any rate three times within 100 ms.** The best that `535723fe` held for two minutes was 130,000 a second on fast disks and 120,000 on cloud volumes, each in one run of two, and neither for ten minutes.
 `ea781db6` held 80,000, in two runs of three and in one of three. Kafka missed even at 12,000. The hosts took two of a broker's four cores in bursts, in every run. Waits are in ms, and [all runs](results/the-number/runs.txt) are kept.
 
 ## The method
@@ -45,6 +45,15 @@ A run lasted two minutes. Where a turn has two rates, the higher followed on the
 | | 120,000; 150,000 | 31; 32 | 194; 1,647 | 49; 41 | 1.92; 1.63 |
 | Kafka | 12,000 | 16, 13 | 334, 133 | 630 | 1.19 |
 | | 25,000 | 23 | 360 | 324 | 1.15 |
+
+One run of ten minutes followed on each kind of disk. Both kept up, with every event checked, and **both missed 100 ms.**
+
+| `535723fe` | events a second | requests | p50 | p99 | p99.9 | longest stall | the worst broker's worst minute | each minute's median second: p99 |
+|---|---|---|---|---|---|---|---|---|
+| fast disks | 130,000 | 70,000 | 24 | 134 | 330 | 844 | 393 | 40 to 84 |
+| cloud volumes | 120,000 | 66,000 | 22 | 120 | 259 | 895 | 840 | 43 to 121 |
+
+The brokers took under six cores together and at most 250 MB each, and the generators' lag had a p99 under 5. No fault was staged, yet ISRs shrank in both runs, and 2,500 and 687 requests timed out and were retried.
 
 **The run with 3,031 is not traced to its end.** A broker that lost two cores had just been marked slow. Then some producers fell up to 8 s behind, twice. Meanwhile the brokers that led answered in 11 to 17 ms
 and admission held nothing back, and one broker's intake dipped and then surged. So the queue was before that broker read its sockets: in it, in a tunnel or in a generator.
