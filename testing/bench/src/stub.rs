@@ -169,6 +169,7 @@ impl Server {
             }),
             ApiKey::Fetch => answer(frame, |request| topic.fetch(request)),
             ApiKey::Metadata => answer(frame, |request| topic.metadata(request)),
+            ApiKey::ApiVersions => answer(frame, |_: m::ApiVersionsRequest| Default::default()),
             ApiKey::CreateTopics => answer(frame, |_: m::CreateTopicsRequest| Default::default()),
             ApiKey::InitProducerId => answer(frame, |_: m::InitProducerIdRequest| {
                 *next_producer_id += 1;

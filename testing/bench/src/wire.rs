@@ -30,7 +30,7 @@ spoken!(
     CreateTopicsRequest 7, CreateAclsRequest 3, InitProducerIdRequest 4,
     AlterPartitionReassignmentsRequest 0, ListPartitionReassignmentsRequest 0,
     FindCoordinatorRequest 3, JoinGroupRequest 7, SyncGroupRequest 4, HeartbeatRequest 4,
-    OffsetCommitRequest 8, OffsetFetchRequest 7, DescribeLogDirsRequest 4
+    OffsetCommitRequest 8, OffsetFetchRequest 7, DescribeLogDirsRequest 4, ApiVersionsRequest 0
 );
 
 /// Appends a whole frame. Answers come in order, so correlation ids are not used.

@@ -5,6 +5,10 @@
 //!
 //! Every lane that may send is in the queue of exactly one link, and every link that has a queue
 //! and room in flight has an alarm set.
+//!
+//! A frozen broker's kernel still accepts connections. A stock client sends no batch on one before
+//! ApiVersions is answered, so its retries are free to follow a new leader. We greet likewise, but
+//! only after a timeout, which saves each new connection a round trip.
 
 use std::collections::VecDeque;
 
@@ -12,7 +16,7 @@ use anyhow::{Context as _, Result, ensure};
 use kafka_protocol::error::ParseResponseErrorCode;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
-use kafka_protocol::messages::{BrokerId, ProduceRequest, ProducerId};
+use kafka_protocol::messages::{ApiVersionsRequest, BrokerId, ProduceRequest, ProducerId};
 use rustc_hash::FxHashMap;
 
 use super::Micros;
@@ -47,6 +51,22 @@ struct Link {
     queue: Vec<u32>,
     in_flight: VecDeque<Sent>,
     alarm: Option<Micros>,
+    /// From a timeout until the broker answers again.
+    silence: Option<Silence>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Silence {
+    /// When ApiVersions was sent on the present socket.
+    greeted_at: Option<Micros>,
+    /// When the queue is next searched for lanes that have a new leader.
+    look_at: Micros,
+}
+
+impl Link {
+    fn awaits_since(&self) -> Option<Micros> {
+        self.in_flight.front().map(|sent| sent.at).or_else(|| self.silence?.greeted_at)
+    }
 }
 
 struct Sent {
@@ -100,8 +120,9 @@ impl Producer {
 
     pub fn drop_silent_links(&mut self, context: &mut Context) {
         let deadline = context.now.saturating_sub(context.shared.request_timeout);
-        let is_silent = |link: &Link| link.in_flight.front().is_some_and(|sent| sent.at < deadline);
+        let is_silent = |link: &Link| link.awaits_since().is_some_and(|since| since < deadline);
         while let Some((&broker, _)) = self.links.iter().find(|(_, link)| is_silent(link)) {
+            self.link(broker).silence = Some(Silence::default());
             self.disconnect(broker, context);
         }
     }
@@ -119,6 +140,7 @@ impl Producer {
         let broker = lane.bound_to().unwrap_or_else(|| context.shared.routes.leader(partition));
         let was_queued = std::mem::replace(&mut lane.is_queued, true);
         let link = self.links.entry(broker).or_default();
+        let ready_at = link.silence.map_or(ready_at, |silence| silence.look_at.max(ready_at));
         if !was_queued {
             link.queue.push(partition);
         }
@@ -137,6 +159,11 @@ impl Producer {
     }
 
     fn send(&mut self, broker: BrokerId, context: &mut Context) -> Result<()> {
+        if let Some(silence) = &mut self.link(broker).silence {
+            silence.look_at = context.now + RETRY_BACKOFF;
+            self.schedule_queue(broker, context);
+            return self.greet(broker, context);
+        }
         let batches = self.take_batches(broker, context);
         let partitions: Vec<u32> = batches.iter().map(|batch| batch.index as u32).collect();
         if !partitions.is_empty() {
@@ -162,6 +189,18 @@ impl Producer {
             none => none.insert(context.connect(id)?),
         };
         Ok(socket.send(&context.frame)?)
+    }
+
+    fn greet(&mut self, broker: BrokerId, context: &mut Context) -> Result<()> {
+        let id = LinkId { slot: self.slot, broker };
+        let link = self.link(broker);
+        if let (Some(silence), None, false) = (&mut link.silence, &link.socket, link.queue.is_empty()) {
+            silence.greeted_at = Some(context.now);
+            context.frame.clear();
+            wire::encode(&ApiVersionsRequest::default(), &mut context.frame);
+            link.socket.insert(context.connect(id)?).send(&context.frame)?;
+        }
+        Ok(())
     }
 
     /// Once one lane is ready all that share its broker go along, as far as a request has room.
@@ -209,6 +248,9 @@ impl Producer {
             socket.receive(&mut context.scratch)?;
         }
         while let Some(frame) = self.link(broker).socket.as_mut().and_then(Socket::next_frame) {
+            if self.link(broker).silence.take().is_some() {
+                continue;
+            }
             let answer = wire::decode::<ProduceRequest>(frame)?;
             let answers = &answer.responses.first().context("an empty answer")?.partition_responses;
             let sent = self.link(broker).in_flight.pop_front().context("an unasked answer")?;
@@ -242,6 +284,7 @@ impl Producer {
     fn disconnect(&mut self, broker: BrokerId, context: &mut Context) {
         let link = self.link(broker);
         link.socket = None;
+        link.silence = link.silence.map(|silence| Silence { greeted_at: None, ..silence });
         for sent in std::mem::take(&mut link.in_flight) {
             sent.partitions.into_iter().for_each(|it| self.settle(broker, it, None, context));
         }
