@@ -532,6 +532,19 @@ mod tests {
     }
 
     #[test]
+    fn a_small_batch_in_the_log_does_not_keep_its_request_alive() {
+        let mut manager = manager(&mut shared());
+        let body = batch().body;
+        let request = bytes::Bytes::from([&body[..], &[0; 100_000]].concat());
+        let sent = Submitted { body: request.slice(..body.len()), ..batch() };
+        let offset = manager.append(REPLICA, sent, Timestamp::new(0));
+
+        let (_, log) = manager.replicas.edit_leader(REPLICA).unwrap();
+        assert_eq!(log.in_memory(offset..log.end()).unwrap().next().unwrap().body, body);
+        assert!(request.is_unique());
+    }
+
+    #[test]
     fn after_steps_that_only_wrote_a_write_still_waits_for_the_copy_of_new_metadata() {
         let (mut shared, mut manager, _) = with_two_writes();
         let mut write = |shared: &mut Shared, is_metadata_new: bool| {

@@ -320,3 +320,6 @@ impl Job {
         }
     }
 }
+
+#[cfg(test)]
+pub mod tests;

@@ -141,6 +141,8 @@ impl Generation {
 impl Survey {
     /// Goes through every segment of every replica, so it is not for each write or read.
     pub fn of(catalog: &Catalog) -> Self {
+        #[cfg(test)]
+        crate::machine::tests::note_survey();
         let mut survey = Self::default();
         let steps = survey.add_segments(catalog);
         survey.add_files(catalog, steps);
