@@ -27,6 +27,9 @@ const STALLS_IN_A_ROW: u32 = 3;
 const SLACK: f64 = 1.7;
 /// That ends any stalls that spacing can end. Those that go on for this long have another cause.
 const TRIAL: Duration = Duration::from_secs(1);
+/// Near a device's bandwidth the queue drains slowly. So a trial is repeated if the stalls of its second half
+/// are under this share of those of the first.
+const DRAINING: f64 = 0.75;
 /// For this long only stalls that are twice as long as they count.
 const NOISE_MEMORY: Duration = Duration::from_secs(10);
 /// Spacing that has helped is kept for this long, and four times as long whenever the same limit is met again.
@@ -90,6 +93,8 @@ struct Run {
     commits: u32,
     time: Duration,
     stalls: Duration,
+    /// Those of the first half of a trial.
+    early_stalls: Duration,
 }
 
 struct Limit {
@@ -150,6 +155,7 @@ impl Cadence {
             commits: run.commits + seen.commits,
             time: run.time + seen.time,
             stalls: run.stalls + stall,
+            early_stalls: if run.time < TRIAL / 2 { run.stalls + stall } else { run.early_stalls },
         };
         let noise = if now - self.noise.1 < NOISE_MEMORY { self.noise.0 } else { Duration::ZERO };
         // A stall does not say which limit was met, so the blame goes to what has cost more.
@@ -178,9 +184,15 @@ impl Cadence {
     }
 
     fn end_trial(&mut self, trial: &Run, now: Instant) {
-        let before = self.limit.as_mut().and_then(|it| it.on_trial_against.take());
-        self.noise = (trial.stalls / trial.intervals, now);
-        if before < Some(3 * self.noise.0) {
+        let (limit, usual) =
+            (self.limit.as_mut().expect("on trial"), trial.stalls / trial.intervals);
+        let has_helped = limit.on_trial_against >= Some(3 * usual);
+        let is_draining = trial.stalls - trial.early_stalls < trial.early_stalls.mul_f64(DRAINING);
+        if !has_helped && is_draining {
+            return;
+        }
+        (limit.on_trial_against, self.noise) = (None, (usual, now));
+        if !has_helped {
             (self.least, self.limit) = Default::default();
         }
     }

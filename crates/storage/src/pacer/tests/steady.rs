@@ -1,7 +1,7 @@
 //! The pacer beside live writes that do not vary, and group commits that only the journal's own cadence spaces.
 //!
 //! The pacer of `ea781db6` kept every bound here but that of ten seconds. This one
-//! misses four: see `journal/bugs/budget-misses-the-old-pacers-bounds.md`.
+//! misses one: see `journal/bugs/budget-misses-the-old-pacers-bounds.md`.
 
 use std::time::Duration;
 
@@ -154,7 +154,7 @@ fn stalls_that_end_by_themselves_do_not_pass_for_a_limit() {
     let in_bursts = |ms| ms % 2700 < 400 && ms % 100 < 40;
     let on_fast = |is_hiccup| Scene { is_hiccup, ..copy_to_fast(MOVE) };
     check(on_fast(now_and_then), |_, rates| rates[0] > 500.0);
-    check_missed(on_fast(in_bursts), |_, rates| rates[0] > 500.0);
+    check(on_fast(in_bursts), |_, rates| rates[0] > 500.0);
     let cloud = Scene { is_hiccup: now_and_then, ..copy_to_cloud(MOVE) };
     check(cloud, |p99, rates| p99 <= 35 && rates[0] > 0.8 * 71.0);
 }
@@ -205,7 +205,7 @@ fn a_move_or_a_replay_takes_four_fifths_of_what_is_spare() {
 #[test]
 fn sorting_gives_way_when_writes_need_nearly_all_the_bandwidth_but_never_starves() {
     let live = |second| if second < 30 { 30.0 } else { 120.0 };
-    check_missed(scene(CLOUD, live, &[SORTING]), |p99, _| p99 <= 50);
+    check(scene(CLOUD, live, &[SORTING]), |p99, _| p99 <= 50);
     check(scene(CLOUD, |_| 140.0, &[SORTING]), |_, rates| (1.0..5.0).contains(&rates[0]));
 }
 
@@ -227,7 +227,7 @@ fn repairs_go_before_clients_reads_and_those_before_the_rest() {
     check(scene(CLOUD, |_| 30.0, &[REPAIR, REPLAY, MOVE, SORTING]), |p99, rates| {
         p99 <= 30 && rates.is_sorted_by(|a, b| a >= b) && rates[1] >= 15.0 && rates[3] >= 1.0
     });
-    check_missed(scene(CLOUD, |_| 30.0, &[REPLAY, MOVE]), |_, rates| rates[0] > 4.0 * rates[1]);
+    check(scene(CLOUD, |_| 30.0, &[REPLAY, MOVE]), |_, rates| rates[0] > 4.0 * rates[1]);
     check(scene(CLOUD, |_| 30.0, &[MOVE, SORTING]), |_, rates| rates[0] > 0.8 * 101.0);
 }
 
