@@ -29,6 +29,10 @@ const MOST_STANDING: f64 = 8.0;
 const FAINT: f64 = 1.6;
 /// One of so many times what is tolerated stands after two, if it is a third longer than any by chance.
 const GRAVE: u32 = 3;
+/// A delay is sudden if it is grave from its first interval, after the work has gone on for this many at much the
+/// same rate. A limit seldom shows like that, so the work is acquitted if such a delay outlasts a single interval
+/// of the pause. Should the limit have fallen, the delay returns too soon to be sudden again.
+const INTERVALS_TO_PROVE: u32 = 10;
 /// The share of what chance has done that is remembered from one interval to the next: half, after 14 s.
 const CHANCE_KEPT: f64 = 0.995;
 /// A pause lasts until the delay is gone, within these bounds.
@@ -58,6 +62,7 @@ pub struct BackOff {
 struct Run {
     intervals: f64,
     longest: Duration,
+    is_sudden: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -93,7 +98,7 @@ pub enum Verdict {
 impl Run {
     fn worst(self, other: Self) -> Self {
         let intervals = self.intervals.max(other.intervals).min(MOST_STANDING - STANDING);
-        Self { intervals, longest: self.longest.max(other.longest) }
+        Self { intervals, longest: self.longest.max(other.longest), is_sudden: false }
     }
 }
 
@@ -117,15 +122,19 @@ impl BackOff {
         verdict
     }
 
-    /// Ends an interval. `delay` is `None` if nothing was measured in it.
-    pub fn judge(&mut self, delay: Option<Duration>, load: Load) -> Verdict {
-        let Run { intervals, longest } = self.chance;
-        self.chance =
-            Run { intervals: intervals * CHANCE_KEPT, longest: longest.mul_f64(CHANCE_KEPT) };
+    /// Ends an interval. `delay` is `None` if nothing was measured in it. `is_proven` says that the
+    /// rate is near what has lately brought no delay, and that no limit is known to be near.
+    pub fn judge(&mut self, delay: Option<Duration>, load: Load, is_proven: bool) -> Verdict {
+        self.chance.intervals *= CHANCE_KEPT;
+        self.chance.longest = self.chance.longest.mul_f64(CHANCE_KEPT);
         let delay = delay.unwrap_or(if self.is_paused() { self.usual } else { self.last });
         if self.is_too_long(delay) {
-            self.run =
-                Run { intervals: self.run.intervals + 1.0, longest: self.run.longest.max(delay) };
+            if self.run.intervals == 0.0 {
+                let is_grave = delay > GRAVE * self.tolerated(self.doublings);
+                self.run.is_sudden = is_grave && is_proven && self.age > INTERVALS_TO_PROVE;
+            }
+            (self.run.intervals, self.run.longest) =
+                (self.run.intervals + 1.0, self.run.longest.max(delay));
         }
         match self.pause {
             Some(pause) => self.judge_pause(pause, delay, load),
@@ -187,7 +196,7 @@ impl BackOff {
             _ => self.usual_after(delay),
         };
         let (run, _) = (take(&mut self.run), take(&mut self.last));
-        if !has_stayed {
+        if !(has_stayed || run.is_sudden && pause.in_vain > 0) {
             return Verdict::Hold;
         }
         self.chance = self.chance.worst(run);

@@ -25,6 +25,8 @@ const USED_UP: f64 = 0.7;
 const LEAST_CARRIED: f64 = 0.8;
 /// A resource that is given less than this share of what it had at its limit is not at that limit.
 const LIGHT: f64 = 0.8;
+/// A load is proven up to so many times that of the last second without delays.
+const PROVEN: f64 = 1.15;
 /// Reads that have gone on for so many intervals without a delay have a limit of their own.
 const INTERVALS_OF_INNOCENCE: u32 = 4;
 
@@ -140,9 +142,13 @@ impl<const LANES: usize> Budget<LANES> {
             false if given > LIGHT * self.limit_bytes_per_s => Load::Draining,
             false => Load::Light,
         };
+        let is_proven = self.lanes.iter().zip(are_busy).all(|(lane, is_busy)| {
+            let most = PROVEN * (live + lane.proven_bytes_per_s);
+            !is_busy || !lane.rate.is_confirmed() && live + lane.rate.bytes_per_s(live) < most
+        });
         let verdict = match is_saturated {
             true => self.back_off.make_way(),
-            false => self.back_off.judge(delay, load),
+            false => self.back_off.judge(delay, load, is_proven),
         };
         for ((lane, usage), is_busy) in self.lanes.iter_mut().zip(usages).zip(are_busy) {
             if !was_paused {
@@ -152,7 +158,7 @@ impl<const LANES: usize> Budget<LANES> {
             let is_used_up = usage.has_waited() && used > USED_UP * lane.rate.bytes_per_s(live);
             match verdict {
                 Verdict::Clear if is_used_up => lane.rate.grow(),
-                Verdict::Acquitted => lane.rate = lane.uncut,
+                Verdict::Acquitted => lane.rate = lane.uncut.acquitted(),
                 _ => {}
             }
             if verdict == Verdict::Clear {

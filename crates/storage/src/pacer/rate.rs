@@ -64,10 +64,15 @@ impl Rate {
         self.live_bytes_per_s.is_some()
     }
 
+    /// Whether its limit has been met twice in one place.
+    pub fn is_confirmed(&self) -> bool {
+        self.patience > FIRST_PATIENCE
+    }
+
     /// Whether it has just grown back to a limit that has been confirmed.
     pub fn is_near_limit(&self) -> bool {
         let share = self.kept * (1.0 + self.grown_bytes_per_s / self.base_bytes_per_s);
-        self.patience > FIRST_PATIENCE && (share - 1.0).abs() < NEAR
+        self.is_confirmed() && (share - 1.0).abs() < NEAR
     }
 
     pub fn grow(&mut self) {
@@ -76,6 +81,12 @@ impl Rate {
         let wanted = base.max(LEAST_BYTES_PER_S) * (self.age / self.patience).powi(3);
         let step = STEP_BYTES_PER_S.max((base + grown - SMALL_VOLUME_BYTES_PER_S) / 2.0);
         self.grown_bytes_per_s = wanted.clamp(grown, grown + step);
+    }
+
+    /// A delay has turned out to be chance. So may the last limit have been, unless it is confirmed.
+    pub fn acquitted(self) -> Self {
+        let most = if self.is_confirmed() { self.patience } else { FIRST_PATIENCE / 8.0 };
+        Self { patience: self.patience.min(most), ..self }
     }
 
     /// A limit has been met, with `used` bytes a second beside `live` ones.

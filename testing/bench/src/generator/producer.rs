@@ -194,7 +194,9 @@ impl Producer {
     fn greet(&mut self, broker: BrokerId, context: &mut Context) -> Result<()> {
         let id = LinkId { slot: self.slot, broker };
         let link = self.link(broker);
-        if let (Some(silence), None, false) = (&mut link.silence, &link.socket, link.queue.is_empty()) {
+        if let (Some(silence), None, false) =
+            (&mut link.silence, &link.socket, link.queue.is_empty())
+        {
             silence.greeted_at = Some(context.now);
             context.frame.clear();
             wire::encode(&ApiVersionsRequest::default(), &mut context.frame);
