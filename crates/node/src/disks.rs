@@ -15,7 +15,7 @@ pub mod pressure;
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -41,6 +41,8 @@ use crate::{clock, process, shortage, threads};
 const LOOK_HANGS_AFTER: Duration = Duration::from_secs(2);
 /// A disk counts those that share its device this often.
 const SEAT_LASTS: Duration = Duration::from_secs(1);
+static CORES: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 const REPLACED: &str = "another disk has taken its path";
 
 pub struct Disks {
@@ -395,7 +397,8 @@ impl Disks {
         let shares =
             |it: &&DiskSession| device(it).is_some() && device(it) == device(&sessions[own]);
         let count = |sessions: &[DiskSession]| sessions.iter().filter(shares).count() as u32;
-        Seat { number: count(&sessions[..own]), disks: count(&sessions).max(1) }
+        let disks_per_core = sessions.iter().filter_map(device).count() as f64 / *CORES as f64;
+        Seat { number: count(&sessions[..own]), disks: count(&sessions).max(1), disks_per_core }
     }
 
     fn give_up(&self, slot: DiskSlot, reason: String) {

@@ -11,6 +11,7 @@
 //!
 //! The beat is a budget for each device. Disks that are folders of one take turns, so that it begins one group commit
 //! in each half of a beat, and each of them waits for longer. `journal/one-device.md` has what that gains.
+//! It is also a budget for the cores: a broker with more disks than cores has a longer one (`journal/disks-per-core.md`).
 //!
 //! All fall on multiples of their lengths in the time of day. So brokers whose clocks agree send
 //! together, and what one sends in a round is taken in the next look of the others. In between the threads
@@ -48,6 +49,9 @@ const PEERS_PER_INTERVAL: usize = 3;
 const MAX_INTERVALS: usize = 8;
 /// Any further disks of a device share these turns.
 const MOST_TURNS: u32 = 4;
+/// A core that has several disks begins a group commit in every this many turns. A small one takes it up to 0.3 ms,
+/// and the kernel nearly as long again.
+const TURNS_PER_COMMIT_OF_A_CORE: f64 = 4.0;
 
 /// The timetable, for the threads that follow it.
 #[derive(Clone, Default)]
@@ -71,6 +75,8 @@ struct Lengths {
 pub struct Seat {
     pub number: u32,
     pub disks: u32,
+    /// Of the whole broker.
+    pub disks_per_core: f64,
 }
 
 /// The pace of the broker's own thread, which also sets the timetable.
@@ -90,6 +96,10 @@ impl Lengths {
     /// ended. While the usual beat has a turn for each, all disks begin together, since a write waits for the last of three.
     fn beat_of(self, seat: Seat) -> (Duration, Duration) {
         let (phase, turns) = (self.round / 2 + self.look * 2 / 3, seat.disks.min(MOST_TURNS));
+        if seat.disks_per_core > 1.0 && !self.beat.is_zero() {
+            let least = self.turn.mul_f64(TURNS_PER_COMMIT_OF_A_CORE * seat.disks_per_core);
+            return (self.beat * least.as_nanos().div_ceil(self.beat.as_nanos()) as u32, phase);
+        }
         match self.turn * turns {
             period if period > self.beat => (period, phase + self.turn * (seat.number % turns)),
             _ => (self.beat, phase),
@@ -249,7 +259,7 @@ mod tests {
         let mut pace = pace();
         let lengths = [47, 64, 5000, 1].map(|it| lengths_after(&mut pace, it, 2));
         assert_eq!(lengths, [[0, 0], [250, 500], [1000, 2000], [0, 0]]);
-        let beat = pace.timetable.next_beat(Seat { number: 3, disks: 4 });
+        let beat = pace.timetable.next_beat(Seat { number: 3, disks: 4, disks_per_core: 1.0 });
         assert!(pace.timetable.next_look().max(beat) <= clock::instant());
     }
 
@@ -258,7 +268,9 @@ mod tests {
         let mut pace = pace();
         let mut beats = |peers, disks| {
             lengths_after(&mut pace, 1000, peers);
-            let beat = |number| pace.timetable.0.lock().beat_of(Seat { number, disks });
+            let beat = |number| {
+                pace.timetable.0.lock().beat_of(Seat { number, disks, disks_per_core: 1.0 })
+            };
             Vec::from_iter((0..disks).map(beat).map(|it| [it.0, it.1].map(|it| it.as_millis())))
         };
         assert_eq!(beats(5, 1), [[2, 0]]);
@@ -266,6 +278,22 @@ mod tests {
         assert_eq!(beats(5, 4), [[4, 0], [4, 1], [4, 2], [4, 3]]);
         assert_eq!(beats(5, 6), [[4, 0], [4, 1], [4, 2], [4, 3], [4, 0], [4, 1]]);
         assert_eq!(beats(14, 4), [[4, 2]; 4]);
+    }
+
+    #[test]
+    fn disks_that_outnumber_the_cores_commit_together_and_less_often() {
+        let mut pace = pace();
+        let mut beat_us = |connections, peers, disks_per_core| {
+            lengths_after(&mut pace, connections, peers);
+            let beat = |number| {
+                pace.timetable.0.lock().beat_of(Seat { number, disks: 12, disks_per_core })
+            };
+            assert!((0..12).all(|it| beat(it) == beat(0)));
+            beat(0).0.as_micros()
+        };
+        assert_eq!([1.25, 2.0, 3.0].map(|it| beat_us(1000, 5, it)), [6000, 8000, 12_000]);
+        assert_eq!([14, 149].map(|it| beat_us(1000, it, 3.0)), [12_000, 16_000]);
+        assert_eq!([60, 10].map(|it| beat_us(it, 5, 3.0)), [3000, 0]);
     }
 
     #[test]
