@@ -10,7 +10,7 @@ with every batch. A 1 MB group id, repeated in 1,100 tombstones, outgrew a messa
 the same to the metadata image. Both panicked, and again at every restart.
 
 Reading every request for the same two shapes, a string without a limit and a product of two counts, found about fifteen more.
-[docs/limits.md](../docs/limits.md#one-request) lists the limits that came of it.
+[docs/limits.md](../docs/internals/budgets.md#one-request) lists the limits that came of it.
 
 ## What was chosen
 

@@ -28,4 +28,4 @@ full, which gained nothing, since no producer had written twice; a full save now
 that with one batch for each producer no save comes due until a trim, since the delta is never small beside the log; that wait is now bounded.
 In a second run the move took 40 s, no write took over 74 ms, and no broker was fenced and no disk stalled. The restart took most of a minute.
 
-A full save is still one step and one write, and so is the search for expired producers. See [the limits](../docs/guarantees.md#limits).
+A full save is still one step and one write, and so is the search for expired producers. See [the limits](../docs/internals/edge-cases.md#producers).

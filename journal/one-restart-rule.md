@@ -54,7 +54,7 @@ The model has no severed logs, damaged ends or copies aside, and it restates whi
 
 - A blackout with any emptied holder needs `hawser resume --empty-disks`, and a last replica with a damaged end needs `hawser elect-unclean`.
 - An incomplete replica that is ahead of every holder used to cause a skip. After a plain blackout that is a follower which was catching up, so its tail is now cut. If every holder was instead restored unnoticed, [those offsets are used again](bugs/incomplete-replica-is-cut-beside-restored-holders.md).
-- Two skips that operators order on both sides of a restore of the controllers [can end at one offset](../docs/guarantees.md#controllers).
+- Two skips that operators order on both sides of a restore of the controllers [can end at one offset](../docs/internals/edge-cases.md#controllers).
 - A plan or a drain works on a copy of the controller's state. With 200,000 partitions, planning a drain [used to take](controller-at-scale.md) 32 ms. With full copies it took 283 ms, on a busy machine.
   Sharing the topics between copies made that 140 ms, and sharing the brokers' tallies too 72 ms, in one run each of `cargo bench -p hawser-controller -- 1000`. A topic or a tally that the drain changes is still copied whole.
 - A pass over all offline partitions made that cluster's status take 529 ms with nine brokers in ten down, although it did not judge each one fully. So the causes come from a sample of at most 5,000.

@@ -218,7 +218,7 @@ Its production code is that of `1390f8a`. Someone who wrote none of the code or 
 | Removals and upgrades from `ab53891`: seeds 939461089, 910940588, 901900857, 906688230, 43784921 and 103214708 | Producers of librdkafka died of `INVALID_TXN_STATE`: 14 in these runs and two of those above | P1 | Probably [the open bug](bugs/empty-abort-kills-librdkafka.md). These runs had no debug logs |
 | 20 controlled restarts, seed 623252915 | 16 producers of librdkafka 2.6 died 7 times in that way | P1, P57 | That bug, each time: the stopping broker refused an AddPartitionsToTxn, and its successor got only the abort |
 | 55 controlled restarts, seed 984071602 | 32 producers of aiokafka died 20 times. With 16 producers and seed 2568956, none died in 30 restarts | P1, P57 | Each had sent [a FindCoordinator that crossed the closure](bugs/aiokafka-dies-on-a-stopped-broker.md), and aiokafka does not repeat it. In 20 stops, a broker closed an idle connection within 8 ms of its last answer |
-| Rolling upgrades from `dbc09ee`: seeds 987156142 and 877758751 | A new broker could not register. With the controllers first, all partitions went offline, and the last record of ten could not be read in that state, which was not traced | None | Feature level 3 has gained fields, which [it may until a release](../docs/runbooks/upgrade.md#which-versions-mix). A run that went on with the upgrade regardless lost nothing, and nor did one that stopped all nodes for it |
+| Rolling upgrades from `dbc09ee`: seeds 987156142 and 877758751 | A new broker could not register. With the controllers first, all partitions went offline, and the last record of ten could not be read in that state, which was not traced | None | Feature level 3 has gained fields, which [it may until a release](../docs/runbooks/upgrade.md). A run that went on with the upgrade regardless lost nothing, and nor did one that stopped all nodes for it |
 
 **Not run:** the review's reproductions, which held on the same binary above, the other 27 scenarios with a second seed, and any later commit.
 
@@ -246,7 +246,7 @@ Someone who wrote none of the code or the fixes ran the checker on 10 of 32 core
 | A skip beside an idle broker | **Invalid:** too few writes of an old epoch were tried | None | **The scenario's own fault:** it had only one partition. With 12 it passed, and is counted again above |
 
 **On `693e89d`,** which has the fix for those empty disks, nine of the new scenarios about restores and skips passed with the first seed. **The one that lost records still failed.** No offset was used again, but 2,371 acknowledged records
-lay in [a skip](../docs/guarantees.md#skipped-offsets) and were not served, although their leader was back with intact disks (P3, P5). Those disks were refused as before, and the two other partitions stayed offline (P14).
+lay in [a skip](../docs/runbooks/data-loss.md#skipped-offsets) and were not served, although their leader was back with intact disks (P3, P5). Those disks were refused as before, and the two other partitions stayed offline (P14).
 The partition [now waits for that leader](bugs/skip-gives-up-a-late-holders-records.md).
 
 **Not run:** the reproductions' controls, the other 45 scenarios with a second seed, upgrades, unclean elections under load, P63 to P79 beyond what these runs touch, and anything else on a later commit.
@@ -460,7 +460,7 @@ These were false or missing, and have been corrected:
 - The README said that Kafka had held 54,500 events a second three times. Two of those runs missed 100 ms. It also gave 2.1 bytes written for each one stored, where two runs of three had 2.2.
 - `controller.md` said that the active controller logs the refusal of a first cluster's broker by a second cluster. Only the broker says why, and in other words. Two other messages were paraphrased, so a search did not find them.
 - It did not say how to remove the controller of a node with both roles, nor that a retired disk returns as absent after a salvage, and leaves the cluster degraded until it is drained again.
-- `blackout.md` did not say that a returning replica is kept only if it had heard of the commit. One that had not was cut, with an acknowledged record that the two restored disks lacked. [The guarantees](../docs/guarantees.md#when-no-running-process-can-vouch-for-a-partition) do say so.
+- `blackout.md` did not say that a returning replica is kept only if it had heard of the commit. One that had not was cut, with an acknowledged record that the two restored disks lacked. [The guarantees](../docs/internals/edge-cases.md#when-no-running-process-can-vouch-for-a-partition) do say so.
 - † `controller.md` had a loss accepted by a node that root starts by hand. On a node with both roles the service could then not read its disks. It gave no working way through a change of address, since the wait between restarts never ended.
   It lacked one of the messages of a refusal, and said that nothing on a refused disk is changed, although opening it writes to it.
 - † `disk.md` did not say how to get at replicas under a mount, and `blackout.md` still said that a returning replica's records had to be dumped first.
@@ -549,7 +549,7 @@ Since the fixes of the outside review of `ab53891`, no campaign has come near 20
 | `b1c30bb` | 8,000 from 122,444,256 | Nothing |
 | `0d0cff8` | About 2,400 from 7,310,000,000. It was to be 40,000, but the machine was overloaded | Nothing |
 | `0d0cff8` | About 1,010 [reckless](#runs-that-spare-no-controller) ones, from 10^15 + 100,000 | 2 failed, both by a refused broker, as the logs show. In 100070 [the histories had parted](bugs/diverged-metadata.md): the controllers ended a change of voters 0.1 s before a disk opened that had seen more. In 100189 an emptied node had [founded a second cluster](bugs/empty-broker-founds-a-second-cluster.md). Both bugs are open |
-| A draft whose operator removed a dead disk only if the status named that command | About 1,690 from 0 | 1 failed. In 1406 two crashed holders [waited for a third](../docs/guarantees.md#after-a-restart-of-the-controllers) on a dead disk, after a blackout and the loss of another disk. The status never named `hawser remove-disk`. A story then showed [a bug](bugs/status-calls-a-waiting-election-due.md) that fits, which is fixed. Where another holder has crashed, the operator still acts without that advice |
+| A draft whose operator removed a dead disk only if the status named that command | About 1,690 from 0 | 1 failed. In 1406 two crashed holders [waited for a third](../docs/internals/edge-cases.md#controllers) on a dead disk, after a blackout and the loss of another disk. The status never named `hawser remove-disk`. A story then showed [a bug](bugs/status-calls-a-waiting-election-due.md) that fits, which is fixed. Where another holder has crashed, the operator still acts without that advice |
 
 ### Fresh seeds of torture
 

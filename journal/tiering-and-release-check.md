@@ -30,7 +30,7 @@ About a dozen more runs were stopped, to make way for a later commit or the dead
 |---|---|---|
 | `store-unmounted` on `9f833921` | **A loss:** eight objects of one partition were missing, and no disk had their records | The store was unmounted between an upload's check and its put. Later uploads then found their base in the bare mount point. `store_unmounted_amid_an_upload` stages that without a race. `55937897` checks again after the put |
 | `store-unmounted-at-first` on `967786fb` | **A loss:** no partition could be read from its start | First uploads went to any folder, as another review had just found. `96d54f80` fixed it |
-| `settings-under-fire` on `967786fb` and `55937897` | **A broker that was cut off answered DescribeConfigs with a replaced value,** 4 and 3 times | It waits a second for a controller, and then answers from its own metadata, as `b7e49058` does by its code. [guarantees.md](../docs/guarantees.md#silence-delay-and-clocks) admits stale metadata. No setting was lost. The check still fails for it, under a name of its own |
+| `settings-under-fire` on `967786fb` and `55937897` | **A broker that was cut off answered DescribeConfigs with a replaced value,** 4 and 3 times | It waits a second for a controller, and then answers from its own metadata, as `b7e49058` does by its code. [guarantees.md](../docs/internals/edge-cases.md#silence-delay-and-clocks) admits stale metadata. No setting was lost. The check still fails for it, under a name of its own |
 | Four scenarios of the store on `967786fb` | The disks gave up no record | The scenarios' fault: they left `segment.ms` at a week. With a second they passed. The eight `+tiered` runs on that commit had the same flaw, so they prove little |
 | `sorting-power-cut` on `9125cc72` | After two brokers were wiped, writes stalled for 45 s | The flooded partition's repair took 37 s. Probably [busy cores](bugs/busy-cores-slow-a-move.md), which was fixed later |
 | That run, `large-batches-under-fire` and `disk-moves-under-fire+tiered` on `9125cc72`, and `disk-moves-under-fire` on `bebd9141` | One partition's last read was not finished within 15 s | Probably the load. In the last, the three reads took 5, 11 and over 15 s. Each passed on a later commit |

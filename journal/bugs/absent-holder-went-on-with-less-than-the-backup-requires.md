@@ -20,7 +20,7 @@ Where the count finds no rival, the skip is half as long. Without that, the fix 
 - The partition waits for its last holder, where two of three used to be enough. If no broker has turned up for 10 s, it skips about five billion offsets. So does a restart in which that holder, or its disk, is merely later than that.
 - A holder that is removed or emptied before it has been heard costs the same skip, and no wait.
 - So an operator who starts three stopped brokers by hand, the last over 10 s after the second, sees the offsets leap, and consumer lag with them. That cannot be undone.
-- The skip has [the effects of any other](../../docs/guarantees.md#skipped-offsets), and the partitions of the internal topics make it too.
+- The skip has [the effects of any other](../../docs/runbooks/data-loss.md#skipped-offsets), and the partitions of the internal topics make it too.
 
 A broker that was released before the restart is no holder, and costs nothing. Failovers and rolling restarts are as they were. No format has changed.
 

@@ -4,7 +4,7 @@ Status: fixed, wrong answer
 
 Fixed. A wrong answer, after an accepted loss at the source. Known from [the design](../mirror.md).
 
-**How it would show.** An unclean election at the source gives up a batch of a committed transaction. The source then [hides the rest](../../docs/guarantees.md#transactions-in-doubt)
+**How it would show.** An unclean election at the source gives up a batch of a committed transaction. The source then [hides the rest](../../docs/internals/edge-cases.md#transactions-in-doubt)
 from `read_committed` consumers of that partition. Those of the copy read it.
 
 **Cause.** The source lists that transaction as aborted in its answers, and leaves its marker as it is. A mirror fetches uncommitted records, and goes by the markers.

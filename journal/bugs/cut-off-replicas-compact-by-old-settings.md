@@ -15,7 +15,7 @@ So every record that is compacted was written before a controller confirmed thos
 **Cost.** One request to the controller for each goal. While no controller answers, compaction stops at the current goal, in the coordinators' topics too, and so cannot free a disk that fills meanwhile.
 
 **Siblings.** The controllers commit each log start offset, and check the retention settings when they do. Each purge of tombstones has a barrier of its own.
-A leader that is cut off with its whole ISR does not hear of a raised `min.insync.replicas`, and [goes on under the old one](../../docs/guarantees.md#silence-delay-and-clocks). By reading, that deletes nothing: each write is on all of that ISR.
+A leader that is cut off with its whole ISR does not hear of a raised `min.insync.replicas`, and [goes on under the old one](../../docs/internals/edge-cases.md#silence-delay-and-clocks). By reading, that deletes nothing: each write is on all of that ISR.
 
 **Tests.** `replicas_that_are_cut_off_together_compact_nothing_by_settings_that_have_changed` was seen to fail without the fix. `compaction_waits_for_the_controllers_and_resumes_without_another_write` shows the cost.
 

@@ -2,7 +2,7 @@
 
 Status: fixed, security
 
-Its reads remain a [limit of the guarantees](../../docs/guarantees.md#what-no-broker-can-cure). What [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md) has left. Found by a developer or a reviewer; which of them was not recorded.
+Its reads remain a [limit of the guarantees](../../docs/internals/edge-cases.md#the-lease). What [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md) has left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test, a broker is frozen with all its clocks, as a paused virtual machine may be, and a user's loss of her rights is acknowledged. The broker thaws, hears nobody, and acknowledges her write to a partition of one replica.
 

@@ -5,7 +5,7 @@ Status: fixed, wrong answer
 Fixed. A wrong answer, but no loss. What was left of [a full disk that passed for damaged](full-disk-passes-for-a-cut-outline.md), and like it a regression from [the fix for a cut outline](cut-outline-hides-a-damaged-end.md). Found by its fixer, by reading.
 
 **How it showed.** A disk was full to the last block. Its journal took a few more group commits in the space that it had reserved, but their outline could not grow, and the file system refused even to write over the file `durable`.
-At the next start the disk reported a damaged end, although its journal was whole. An only replica then [skipped offsets](../../docs/guarantees.md#skipped-offsets).
+At the next start the disk reported a damaged end, although its journal was whole. An only replica then [skipped offsets](../../docs/runbooks/data-loss.md#skipped-offsets).
 
 **Cause.** `durable_end::raise` passed over a refusal for lack of space. The file stayed whole, with an old position, and so claimed that each later group commit was given a frame. Recovery found fewer frames, and took the outline for a cut one.
 

@@ -13,7 +13,7 @@ Sorting goes oldest first, and so copies such files without freeing any. The eme
 
 **Fix.** A file that is kept only for its corrupt batches gets holes around them, and the [reserve](../space-grants.md) grows with the gaps.
 Gaps that are found after the disk has filled can still outgrow it. So while a checkpoint does not fit, deleted batches are punched out of the journal, which needs neither space nor a checkpoint.
-A hole frees only whole blocks, which is [a stated limit](../../docs/limits.md#disk-space).
+A hole frees only whole blocks, which is [a stated limit](../../docs/runbooks/disk.md#a-disk-is-full).
 
 **Tests.** `so_it_does_if_they_have_thousands` and `so_it_does_if_its_oldest_journal_files_have_a_gap_each` failed before.
 `the_holes_that_make_room_for_their_checkpoint_cost_no_other_batch_whenever_the_power_fails`.

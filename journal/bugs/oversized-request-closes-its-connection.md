@@ -2,7 +2,7 @@
 
 Status: not fixed
 
-No bug. Nothing is lost or applied, the broker's log says what to send less of, and [the limits](../../docs/limits.md#one-request) are documented. Found by a developer or a reviewer; which of them was not recorded.
+No bug. Nothing is lost or applied, the broker's log says what to send less of, and [the limits](../../docs/internals/budgets.md#one-request) are documented. Found by a developer or a reviewer; which of them was not recorded.
 
 **A Produce of several batches that is over `clients.max_request_bytes`** cannot be given an error. One of its batches may be the retry of a batch that is stored, and must not be told that it failed.
 To know that, the broker would have to read what the limit is there to keep out. Kafka closes the connection too. Stock clients send about 1 MB at most by default, where the limit is 32 MiB.

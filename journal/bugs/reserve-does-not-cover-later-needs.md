@@ -2,7 +2,7 @@
 
 Status: open
 
-Open, and fixed in part. A stop, which loses nothing (P35, P87). Found by reading the manual against the promises, where it stood as [a limit](../../docs/limits.md#disk-space).
+Open, and fixed in part. A stop, which loses nothing (P35, P87). Found by reading the manual against the promises, where it stood as [a limit](../../docs/runbooks/disk.md#a-disk-is-full).
 
 **Cause.** The reserve is sized by what the disk holds, and cannot grow on a full one. So it does not cover the large segments of a topic that becomes compacted only then, or [a checkpoint with over 40,000 new gaps](gaps-keep-a-disk-full.md).
 

@@ -2,7 +2,7 @@
 
 Status: fixed, wrong answer
 
-It broke P48. Found by reading the manual against the promises, where it stands in [the runbook](../../docs/runbooks/controller.md#limits).
+It broke P48. Found by reading the manual against the promises, where it stands in [the runbook](../../docs/runbooks/controller.md#change-ones-address).
 
 **How it shows.** A dedicated controller moves, and only the controllers have been restarted. The status is healthy, although no broker can reach that one.
 

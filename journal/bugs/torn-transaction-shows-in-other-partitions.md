@@ -2,7 +2,7 @@
 
 Status: fixed, wrong answer
 
-Fixed at feature levels 5 and 6 wherever any batch of it survives in the partition with the loss. The rest has no cure, and is a [limit of the guarantees](../../docs/guarantees.md#transactions-in-doubt).
+Fixed at feature levels 5 and 6 wherever any batch of it survives in the partition with the loss. The rest has no cure, and is a [limit of the guarantees](../../docs/internals/edge-cases.md#transactions-in-doubt).
 What [hiding it in one partition](given-up-batch-tears-a-transaction.md) had left. Found by a developer or a reviewer, and shown on processes by a tester.
 
 **How it showed.** A transaction writes a debit to one partition and a credit to another, and commits. Every replica of the credit is lost, and an operator gives it up. A `read_committed` consumer still got the debit.

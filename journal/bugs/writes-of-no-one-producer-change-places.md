@@ -10,6 +10,6 @@ The network can delay it in just the same way, and nothing in it says which clie
 **A plain write passes a transactional write on the same connection**, while that waits for its coordinator. They are always of two producers, because a producer with a transactional id writes only in transactions.
 No stock client puts two such producers on one connection. Each producer's own writes keep their order.
 
-Both are listed among [the limits](../../docs/guarantees.md#limits).
+Both are listed among [the limits](../../docs/internals/edge-cases.md#producers).
 
 **Review.** Read only, and agreed. Neither case reorders two acknowledged writes of one producer, and no other kind of request overlaps a write on its connection but Fetch and ApiVersions.

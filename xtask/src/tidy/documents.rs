@@ -12,7 +12,7 @@ const MIN_WORDS_IN_TEST_NAME: usize = 6;
 /// Returns one complaint for each reference that leads nowhere.
 pub fn broken_references(root: &Path) -> Result<Vec<String>> {
     let mut documents = files_in(&root.join("docs"), "md")?;
-    documents.extend(["README.md", "CONTRIBUTING.md"].map(|name| root.join(name)));
+    documents.extend(["README.md", "CHANGELOG.md", "CONTRIBUTING.md"].map(|name| root.join(name)));
     let mut sources = files_in(&root.join("crates"), "rs")?;
     sources.extend(files_in(&root.join("testing"), "rs")?);
     let code = sources.iter().map(fs::read_to_string).collect::<Result<String, _>>()?;
@@ -98,6 +98,7 @@ mod tests {
                       [b](docs/a.md#the-end) `log/head.rs` `a_retry_is_never_stored_twice`";
         for (path, text) in [
             ("README.md", readme),
+            ("CHANGELOG.md", ""),
             ("CONTRIBUTING.md", ""),
             ("docs/a.md", "## The ISR"),
             ("crates/log/src/tail.rs", ""),

@@ -159,7 +159,7 @@ impl PassedOver {
         tracing::warn!(
             path = disk.path(), replica_id = %replica.id, partition = %replica.partition, ?offsets,
             "a replica has records that its partition went on without. They may have been \
-             acknowledged, and are copied to *.log.aside files; see docs/runbooks/blackout.md"
+             acknowledged, and are copied to *.log.aside files; see docs/runbooks/data-loss.md"
         );
         let records =
             SetAside { replica_id: replica.id, broker: view.config.id, disk: id, offsets };
