@@ -24,6 +24,7 @@ mod patterns;
 mod peers;
 mod pieces;
 mod requests;
+mod settings;
 mod stored;
 
 use std::path::{Path, PathBuf};
@@ -45,6 +46,8 @@ pub const TARGETS: &[Target] = &[
     credentials::TOKEN,
     credentials::KEY_FILE,
     patterns::PATTERN,
+    settings::NAME_RULES,
+    settings::OFFSET_RESET,
     admin::HTTP_BODY,
     peers::PEER_MESSAGE,
     peers::QUORUM_MESSAGE,
