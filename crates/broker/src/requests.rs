@@ -421,9 +421,7 @@ fn handle(
         DescribeProducers(it) => respond(describe_producers::handle(cx, &rights, it)),
 
         DescribeCluster(it) => respond(describe_cluster::handle(cx.view, &rights, listener, it)),
-        DescribeLogDirs(it) if version < describe_log_dirs::CORDON_VERSION => {
-            respond(describe_log_dirs::handle(cx, &rights, &it, &[]))
-        }
+        DescribeLogDirs(it) => respond(describe_log_dirs::handle(cx, &rights, version, &it)),
         DescribeTopicPartitions(it) => {
             respond(metadata::pages::handle(cx.view, &rights, listener, &it))
         }
@@ -440,7 +438,6 @@ fn handle(
         | AlterConfigs(_)
         | IncrementalAlterConfigs(_)
         | AlterReplicaLogDirs(_)
-        | DescribeLogDirs(_)
         | ElectLeaders(_)
         | AlterPartitionReassignments(_)
         | ListPartitionReassignments(_)

@@ -262,7 +262,6 @@ impl Active {
             stored: quorum.stored(now).collect(),
             applied: self.publisher.applied(quorum.image()).collect(),
             settings: self.state_machine.pending().settings().values(),
-            draining: self.state_machine.pending().notes().draining().collect(),
         }
     }
 

@@ -196,10 +196,6 @@ impl Notes {
         self.positions.get(&place).copied().unwrap_or(0)
     }
 
-    pub fn draining(&self) -> impl Iterator<Item = (NodeId, Option<DiskId>)> {
-        self.draining.iter().copied()
-    }
-
     pub fn is_broker_draining(&self, broker: NodeId) -> bool {
         self.draining.contains(&(broker, None))
     }

@@ -176,7 +176,6 @@ impl Forwarded {
                 alter_configs::edit(admin, it, &mut self.altered)?.into()
             }
             AlterReplicaLogDirs(it) => alter_replica_log_dirs::handle(admin, it)?.into(),
-            DescribeLogDirs(it) => describe_log_dirs::handle_with_cordons(admin, it)?.into(),
             ElectLeaders(it) => elect_leaders::handle(admin, self.version, it)?.into(),
             AlterPartitionReassignments(it) => {
                 alter_partition_reassignments::handle(admin, it)?.into()

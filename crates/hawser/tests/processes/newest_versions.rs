@@ -52,7 +52,26 @@ fn a_drained_disk_is_cordoned_and_the_disks_are_still_described_without_a_contro
     say(&cluster, &format!("drain 1 --disk {second}"))?;
     assert_eq!(describe(), [(first.clone(), false), (second.clone(), true)]);
     cluster.kill(1001)?;
-    assert_eq!(describe().len(), 2);
+    assert_eq!(describe(), [(first.clone(), false), (second.clone(), true)]);
+    cluster.finish()
+}
+
+#[test]
+fn cordoning_a_disk_by_its_config_is_refused_with_the_command_to_use() -> Result<()> {
+    let cluster = one_broker().start()?;
+    let config = incremental_alter_configs_request::AlterableConfig::default()
+        .with_name("cordoned.log.dirs".into())
+        .with_value(Some("*".into()));
+    let broker = incremental_alter_configs_request::AlterConfigsResource::default()
+        .with_resource_type(4)
+        .with_resource_name("1".into())
+        .with_configs(vec![config]);
+    let request = IncrementalAlterConfigsRequest::default().with_resources(vec![broker]);
+
+    let answer = Connection::to(cluster.bootstrap())?.call(&request, 1)?.responses.remove(0);
+
+    assert_eq!(answer.error_code, ErrorCode::InvalidConfig.code());
+    assert!(answer.error_message.is_some_and(|it| it.contains("hawser drain")));
     cluster.finish()
 }
 

@@ -104,6 +104,11 @@ impl Intents {
         hidden.collect()
     }
 
+    /// Whether an operator has drained this disk or, for `None`, the whole broker.
+    pub fn is_drained(&self, broker: NodeId, disk: Option<DiskId>) -> bool {
+        self.0.contains_key(&Intent::Drain(broker, disk))
+    }
+
     pub(super) fn set(&mut self, intent: Intent, value: Option<u32>) {
         match value {
             Some(value) => self.0.insert(intent, value),

@@ -200,6 +200,9 @@ fn of_brokers(
             throttles.push(Throttle { broker, flow, bytes_per_second: rate(&name, edit)? });
             continue;
         }
+        if name == "cordoned.log.dirs" {
+            return Err(invalid(format!("{name} is not served; use `hawser drain --disk`")));
+        }
         DynamicSetting::named(false, &name).map_err(invalid)?;
         if broker.is_some() {
             return Err(invalid(format!("{name} is set for all brokers; use --entity-default")));

@@ -94,10 +94,6 @@ pub struct Admin<'a, 'b> {
 }
 
 impl<'a, 'b> Admin<'a, 'b> {
-    pub fn context(&self) -> &Context<'b> {
-        self.cx
-    }
-
     /// What this broker has lost touch with, if anything.
     pub fn out_of_touch_with(&self) -> Option<&'static str> {
         match self.view.standing {

@@ -1,12 +1,11 @@
 //! DescribeLogDirs: this broker's disks, and the replicas on each.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use hawser_access::Operation::Describe;
 use hawser_access::{Resource, Rights};
 use hawser_model::metadata::{DiskState, ReplicaState};
-use hawser_model::{DiskId, NodeId, PartitionId, ReplicaId};
+use hawser_model::{PartitionId, ReplicaId};
 use hawser_protocol::kafka::messages::describe_log_dirs_response::{
     DescribeLogDirsPartition, DescribeLogDirsResult, DescribeLogDirsTopic,
 };
@@ -16,7 +15,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::control::DiskReport;
 
-use super::controller::{self, Admin};
+use super::controller;
 use crate::requests::context::Context;
 use crate::requests::wire::{by_topic, text};
 
@@ -24,28 +23,14 @@ use crate::requests::wire::{by_topic, text};
 type Asked = Option<BTreeSet<PartitionId>>;
 
 /// From this version on, the answer says which disks take no new replicas.
-pub const CORDON_VERSION: i16 = 5;
-/// The rest of the answer is wanted most while no controller answers. No disk then counts as cordoned.
-const WAIT_FOR_CONTROLLER: Duration = Duration::from_secs(1);
+const CORDON_VERSION: i16 = 5;
 
-/// Only the controller knows what is being drained.
-pub(super) fn handle_with_cordons(
-    admin: &mut Admin,
-    request: &DescribeLogDirsRequest,
-) -> Option<DescribeLogDirsResponse> {
-    let mut draining = Vec::new();
-    if admin.rights.allows(Describe, Resource::Cluster) {
-        draining =
-            admin.describe_controller(WAIT_FOR_CONTROLLER)?.map_or(draining, |it| it.draining);
-    }
-    Some(handle(admin.context(), admin.rights, request, &draining))
-}
-
+/// Needs no controller, since it is wanted most while none answers.
 pub fn handle(
     cx: &Context,
     rights: &Rights,
+    version: i16,
     request: &DescribeLogDirsRequest,
-    draining: &[(NodeId, Option<DiskId>)],
 ) -> DescribeLogDirsResponse {
     if let Err(code) = rights.check(Describe, Resource::Cluster) {
         return DescribeLogDirsResponse::default().with_error_code(code.code());
@@ -63,9 +48,10 @@ pub fn handle(
             None => DescribeLogDirsResult::default()
                 .with_error_code(ErrorCode::KafkaStorageError.code()),
         };
-        let drains = |disk| draining.contains(&(cx.view.config.id, disk));
+        let drains = |disk| cx.view.cluster.intents().is_drained(cx.view.config.id, disk);
         let is_cordoned = drains(None) || drains(disk.report().map(|it| it.disk));
-        row.with_log_dir(text(disk.path())).with_is_cordoned(is_cordoned)
+        row.with_log_dir(text(disk.path()))
+            .with_is_cordoned(is_cordoned && version >= CORDON_VERSION)
     });
     DescribeLogDirsResponse::default().with_results(disks.collect())
 }

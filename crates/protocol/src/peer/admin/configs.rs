@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use hawser_model::NodeId;
 use hawser_model::dynamic::{DynamicSetting, TOPIC_PREFIX, Values};
 use hawser_model::metadata::{Position, Throttle};
-use hawser_model::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Edit, Rejection};
@@ -31,9 +31,6 @@ pub struct ActiveController {
     pub applied: BTreeMap<NodeId, u64>,
     /// The dynamic settings of controllers, as they are in force.
     pub settings: Values,
-    /// The brokers and the disks that are being drained, or have been.
-    #[serde(default)]
-    pub draining: Vec<(NodeId, Option<DiskId>)>,
 }
 
 impl SettingsChange {
@@ -79,6 +76,5 @@ hawser_format::schema! {
     struct ActiveController {
         0 id: NodeId, 1 committed: Position, 2 stored: BTreeMap<NodeId, u64>,
         3 applied: BTreeMap<NodeId, u64>, 4 settings: Values,
-        5 draining: Vec<(NodeId, Option<DiskId>)> [since 6, ignorable],
     }
 }
