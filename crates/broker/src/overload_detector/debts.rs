@@ -27,17 +27,24 @@ const STALLS_PER_TIMEOUT: u32 = 3;
 const HABIT: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(5);
 /// A debt that has fallen below the stall timeout divided by this is forgotten.
 const NEGLIGIBLE_SHARE: u32 = 128;
-/// A trial goes by about the last three seconds, and is forgotten once its laps were allowed less than this.
+/// A trial goes by about the last three seconds, and is forgotten once no lap has ended for this long.
 const TRIAL_HALF_LIFE: Duration = Duration::from_secs(2);
-const NEGLIGIBLE_TRIAL: Duration = Duration::from_millis(1);
+const TRIAL_LAPSES_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Debts {
     debts: BTreeMap<Place, Debt>,
     /// For the disks that are marked as slow: what all their laps took, and what they were allowed. A debt
     /// cannot clear a disk where its peers have debts too, nor one that is too far behind to end a lap.
-    trials: BTreeMap<Place, [Duration; 2]>,
+    trials: BTreeMap<Place, Trial>,
     pub background: Background,
+}
+
+#[derive(Default)]
+struct Trial {
+    took: Duration,
+    allowed: Duration,
+    idle_for: Duration,
 }
 
 #[derive(Default)]
@@ -89,8 +96,12 @@ impl Debts {
     }
 
     pub fn add_trial(&mut self, lap: TrialLap) {
-        let [took, allowed] = self.trials.entry(lap.place).or_default();
-        (*took, *allowed) = (*took + lap.took, *allowed + lap.allowed);
+        let trial = self.trials.entry(lap.place).or_default();
+        *trial = Trial {
+            took: trial.took + lap.took,
+            allowed: trial.allowed + lap.allowed,
+            idle_for: Duration::ZERO,
+        };
     }
 
     /// A disk that is marked as slow owes no more than the timeout, so that its recovery shows as soon
@@ -98,10 +109,11 @@ impl Debts {
     pub fn decay(&mut self, elapsed: Duration, timeout: Duration, is_slow: impl Fn(Place) -> bool) {
         let left = 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
         self.background.fade(left);
-        self.trials.retain(|&place, sums| {
-            *sums =
-                sums.map(|it| it.mul_f64(0.5f64.powf(elapsed.div_duration_f64(TRIAL_HALF_LIFE))));
-            is_slow(place) && sums[1] >= NEGLIGIBLE_TRIAL
+        self.trials.retain(|&place, it| {
+            let left = 0.5f64.powf(elapsed.div_duration_f64(TRIAL_HALF_LIFE));
+            (it.took, it.allowed) = (it.took.mul_f64(left), it.allowed.mul_f64(left));
+            it.idle_for += elapsed;
+            is_slow(place) && it.idle_for < TRIAL_LAPSES_AFTER
         });
         self.debts.retain(|&place, debt| {
             let most = if is_slow(place) { timeout } else { Duration::MAX };
@@ -118,7 +130,7 @@ impl Debts {
             (place, DebtReport { percent, wait, peers_wait, stands_out, ..DebtReport::none(place) })
         };
         let mut reports = BTreeMap::from_iter(self.debts.iter().map(report));
-        for (&place, [took, allowed]) in &self.trials {
+        for (&place, Trial { took, allowed, .. }) in &self.trials {
             reports.entry(place).or_insert(DebtReport::none(place)).keeps_pace =
                 Some(took <= allowed);
         }
@@ -230,6 +242,18 @@ mod tests {
             ticks.into_iter().for_each(|it| debts.add(lap_of(1, TICK * it), 1.0, TIMEOUT, now));
             assert_eq!(debts.reports(TIMEOUT)[0].percent, 12);
         }
+    }
+
+    /// The simulator found this as seed 338.
+    #[test]
+    fn a_failed_trial_is_not_held_against_a_disk_that_is_no_longer_written_to() {
+        let (mut debts, place) = (Debts::default(), lap_of(1, TICK).place);
+        (0..100).for_each(|_| debts.add_trial(TrialLap { place, took: TIMEOUT, allowed: TICK }));
+        debts.decay(Duration::from_secs(3), TIMEOUT, |_| true);
+        assert_eq!(debts.reports(TIMEOUT)[0].keeps_pace, Some(false));
+
+        debts.decay(Duration::from_secs(2), TIMEOUT, |_| true);
+        assert_eq!(debts.reports(TIMEOUT), []);
     }
 
     #[test]
