@@ -327,7 +327,9 @@ impl StateMachine {
     }
 
     fn serve(&mut self, request: Request, heard: &HeardControllers) -> Reply {
-        let Self { pending, sessions, progress, disks, held_names, clocks, balancer, .. } = self;
+        let Self {
+            pending, sessions, progress, disks, held_names, clocks, balancer, repair, ..
+        } = self;
         match request {
             Request::Barrier
             | Request::DescribeController
@@ -358,8 +360,16 @@ impl StateMachine {
                 Reply::Done
             }
             Request::Operate { operations, dry_run } => {
-                let mut operator =
-                    Operator { sessions, progress, disks, clocks, balancer, heard, dry_run };
+                let mut operator = Operator {
+                    sessions,
+                    progress,
+                    repair,
+                    disks,
+                    clocks,
+                    balancer,
+                    heard,
+                    dry_run,
+                };
                 Reply::Plans(operator.operate(pending, &operations))
             }
             Request::ChangeAccess(lists) => {

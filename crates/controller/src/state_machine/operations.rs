@@ -29,6 +29,7 @@ use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::placement::listed_disks;
 use super::progress::ReplicaProgress;
+use super::repair::{Repair, RepairAction};
 use super::replication_factor::set_replication_factor;
 use super::reporter::{EventText, name_brokers};
 use super::resume::resume;
@@ -42,11 +43,14 @@ use crate::rules::{self, Health};
 /// How many partitions one request may move or elect. An operation on a broker, or on the whole
 /// cluster, counts as a forecast's worth, or as all the partitions, since its forecast copies them.
 const MOST_PARTITIONS_AT_ONCE: usize = 100_000;
+const LEFT_AS_SLOW: &str = "has been slow for longer than controller.repair_grace, so its replicas \
+    are rebuilt elsewhere; ask again once `hawser status` no longer names it";
 
 /// Carries out one request's operations, with the parts of the state machine that they need.
 pub struct Operator<'a> {
     pub sessions: &'a Sessions,
     pub progress: &'a ReplicaProgress,
+    pub repair: &'a Repair,
     pub disks: &'a mut Disks,
     pub clocks: &'a mut Clocks,
     pub balancer: &'a mut Balancer,
@@ -103,7 +107,7 @@ impl Operator<'_> {
                 [operation] => {
                     plans.push(pending.all_or_nothing(|it| self.carry_out(it, operation)))
                 }
-                _ => plans.extend(move_all(pending, run)),
+                _ => plans.extend(move_all(pending, self.repair, run)),
             }
         }
         log_operations(pending, operations, &plans);
@@ -114,7 +118,7 @@ impl Operator<'_> {
         let Self { progress, heard, dry_run, .. } = *self;
         match *operation {
             Operation::Reassign { .. } | Operation::MoveToDisk { .. } => {
-                move_all(pending, std::slice::from_ref(operation)).remove(0)
+                move_all(pending, self.repair, std::slice::from_ref(operation)).remove(0)
             }
             Operation::Cancel(id) => cancel(pending, known(pending, id)?),
             Operation::ElectPreferred(id) => prefer(pending, known(pending, id)?),
@@ -161,13 +165,19 @@ impl Operator<'_> {
     }
 }
 
-fn move_all(pending: &mut PendingImage, operations: &[Operation]) -> Vec<Outcome<Plan>> {
+fn move_all(
+    pending: &mut PendingImage,
+    repair: &Repair,
+    operations: &[Operation],
+) -> Vec<Outcome<Plan>> {
     let mut mover = Mover::new(pending, Queue::Unlimited);
     let start = |operation: &Operation| match *operation {
         Operation::Reassign { partition, ref brokers, may_change_replication_factor } => {
-            Some(reassign(&mut mover, partition, brokers, may_change_replication_factor))
+            Some(reassign(&mut mover, repair, partition, brokers, may_change_replication_factor))
         }
-        Operation::MoveToDisk { partition, to } => Some(move_to_disk(&mut mover, partition, to)),
+        Operation::MoveToDisk { partition, to } => {
+            Some(move_to_disk(&mut mover, repair, partition, to))
+        }
         _ => None,
     };
     operations.iter().filter_map(start).collect()
@@ -186,7 +196,7 @@ fn cancel(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
     Ok(plan)
 }
 
-fn move_to_disk(mover: &mut Mover, id: PartitionId, to: Place) -> Outcome<Plan> {
+fn move_to_disk(mover: &mut Mover, repair: &Repair, id: PartitionId, to: Place) -> Outcome<Plan> {
     let pending = &*mover.pending;
     known(pending, id)?;
     known_places(pending, to.broker, Some(to.disk))?;
@@ -200,6 +210,9 @@ fn move_to_disk(mover: &mut Mover, id: PartitionId, to: Place) -> Outcome<Plan> 
     if !is_usable || !(is_there || mover.has_free_space(id, to)) {
         let why = "that disk has failed, is being drained, or has too little free space";
         return reject(ErrorCode::KafkaStorageError, why);
+    }
+    if !is_there && is_left_as_slow(pending, repair, to) {
+        return reject(ErrorCode::KafkaStorageError, format!("that disk {LEFT_AS_SLOW}"));
     }
     places[slot] = to;
     mover.pending.pin_disks(id);
@@ -312,6 +325,7 @@ fn as_many_as_fit<'a>(pending: &PendingImage, operations: &'a [Operation]) -> &'
 
 fn reassign(
     mover: &mut Mover,
+    repair: &Repair,
     id: PartitionId,
     brokers: &[NodeId],
     may_resize: bool,
@@ -331,7 +345,7 @@ fn reassign(
     super::topics::admit_resizing(mover.pending, id.topic, target.len(), brokers.len())?;
     let disk = |&broker: &NodeId| match present(broker) {
         Some(replica) => Ok(place(replica)),
-        None => disk_for_new_replica(mover, id, broker),
+        None => disk_for_new_replica(mover, repair, id, broker),
     };
     let places = brokers.iter().map(disk).collect::<Outcome<Vec<_>>>()?;
     mover.pending.pin(id, brokers);
@@ -340,7 +354,12 @@ fn reassign(
 
 /// Chooses the disk for a new replica on `broker`. The broker may be down, and the move then waits
 /// for it.
-fn disk_for_new_replica(mover: &Mover, id: PartitionId, broker: NodeId) -> Outcome<Place> {
+fn disk_for_new_replica(
+    mover: &Mover,
+    repair: &Repair,
+    id: PartitionId,
+    broker: NodeId,
+) -> Outcome<Place> {
     let pending = &*mover.pending;
     let disks =
         pending.cluster().broker(broker).into_iter().flat_map(|it| listed_disks(pending, it));
@@ -348,8 +367,13 @@ fn disk_for_new_replica(mover: &Mover, id: PartitionId, broker: NodeId) -> Outco
         disks.filter(|&it| pending.health(it) != Health::Gone && mover.has_free_space(id, it));
     // A slow disk is the emptiest once it has been evacuated, and repair would undo a move to it.
     match usable.min_by_key(|&it| {
-        (pending.health(it) != Health::Healthy, pending.is_slow(it), pending.index().disk(it).load)
+        let trouble = (pending.health(it) != Health::Healthy, pending.is_slow(it));
+        (is_left_as_slow(pending, repair, it), trouble, pending.index().disk(it).load)
     }) {
+        Some(disk) if is_left_as_slow(pending, repair, disk) => {
+            let why = format!("each disk of broker {broker} that has room {LEFT_AS_SLOW}");
+            reject(ErrorCode::InvalidReplicaAssignment, why)
+        }
         Some(disk) => Ok(disk),
         None => {
             let bytes = pending.index().size(id).bytes;
@@ -357,6 +381,11 @@ fn disk_for_new_replica(mover: &Mover, id: PartitionId, broker: NodeId) -> Outco
             reject(ErrorCode::InvalidReplicaAssignment, why)
         }
     }
+}
+
+/// Whether repair would at once take a new replica off this disk again, because it is slow.
+fn is_left_as_slow(pending: &PendingImage, repair: &Repair, disk: Place) -> bool {
+    pending.is_slow(disk) && matches!(repair.action(pending, disk), RepairAction::Leave(_))
 }
 
 fn request_move(mover: &mut Mover, id: PartitionId, places: &[Place]) -> Plan {

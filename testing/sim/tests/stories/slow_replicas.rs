@@ -360,6 +360,62 @@ fn a_move_ends_although_it_keeps_a_slow_replica_or_adds_one() {
     fleet.does_without(C);
 }
 
+/// Four brokers, of which A has had these disks emptied for their slowness. Also returns a partition that is
+/// on the other three.
+fn emptied_for_slowness(slow_disks: usize) -> (Fleet, PartitionId, Vec<Place>) {
+    let mut setup = Setup { brokers: 4, ..Setup::default() };
+    setup.controller.repair_grace = seconds(10);
+    let mut fleet = Fleet::with(setup, 1, &[]);
+    for bay in fleet.sim.bays(A).take(slow_disks) {
+        fleet.sim.drive(bay).pace = SLOW;
+    }
+    let marked = |it: &Fleet| {
+        let brokers = it.sim.status().into_iter().flat_map(|it| it.brokers);
+        let disks = brokers.flat_map(|it| it.disks).filter(|it| it.slow.is_some());
+        Vec::from_iter(disks.map(|it| Place { broker: A, disk: it.id }))
+    };
+    let is_emptied = |it: &Fleet| {
+        let (marked, partitions) = (marked(it), it.partitions.iter());
+        let mut replicas = partitions.flat_map(|&id| it.sim.partition(id).replicas.iter());
+        marked.len() == slow_disks && replicas.all(|it| marked.iter().all(|at| at.disk != it.disk))
+    };
+    fleet.write_until(seconds(30), is_emptied).expect("the replicas have left");
+    let (elsewhere, marked) = (fleet.partitions[1], marked(&fleet));
+    assert_eq!(fleet.sim.state(elsewhere, A), None);
+    (fleet, elsewhere, marked)
+}
+
+/// The simulator found this as seed 338.
+#[test]
+fn a_move_to_a_broker_passes_over_its_slow_disk_although_that_is_the_emptiest() {
+    let (mut fleet, id, slow) = emptied_for_slowness(1);
+
+    reassign(&mut fleet.sim, id, [A, B, C]);
+
+    assert!(fleet.sim.partition(id).replicas.iter().all(|it| it.disk != slow[0].disk));
+    let refusal = fleet.sim.operate(Operation::MoveToDisk { partition: id, to: slow[0] });
+    assert!(refusal.unwrap_err().message.contains("has been slow"));
+    assert!(fleet.write_until(seconds(15), |it| it.sim.partition(id).moving.is_none()).is_some());
+    assert_eq!(brokers_of(&fleet.sim, id), [A, B, C]);
+}
+
+#[test]
+fn a_move_that_repair_would_undo_is_refused_until_the_mark_has_gone() {
+    let (mut fleet, partition, _) = emptied_for_slowness(2);
+    let brokers = vec![A, B, C];
+
+    let asked = Operation::Reassign { partition, brokers, may_change_replication_factor: false };
+    let refusal = fleet.sim.operate(asked.clone()).unwrap_err();
+
+    assert!(refusal.message.contains("has been slow"), "{refusal:?}");
+    assert_eq!(brokers_of(&fleet.sim, partition), [B, C, D]);
+    fleet.pace_disks(A, Pace::Normal);
+    assert!(fleet.write_until(seconds(20), |it| it.named().is_empty()).is_some());
+    fleet.sim.operate(asked).unwrap();
+    fleet.write_for(seconds(5));
+    assert_eq!(brokers_of(&fleet.sim, partition), [A, B, C]);
+}
+
 #[test]
 fn a_new_controller_keeps_a_slow_disk_out() {
     let mut fleet = Fleet::new(3);
