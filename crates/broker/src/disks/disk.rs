@@ -29,6 +29,9 @@ const TIMEOUTS_PER_READ: u32 = 2;
 /// completing writes is given this many timeouts, after which the read must be hung and not merely
 /// slow.
 const TIMEOUTS_PER_READ_WHILE_WRITING: u32 = 10;
+/// Only partitions that have no choice wait for a disk that is marked as slow, and they take no write once it
+/// is stalled. So it is given as long as a follower that min ISR needs.
+const TIMEOUTS_IF_MARKED: u32 = 4;
 /// No client waits for maintenance, and one job of it can take seconds.
 const TIMEOUTS_PER_MAINTENANCE: u32 = 25;
 /// A disk with fewer bytes of records than this to fsync is never swamped, however long it takes.
@@ -52,6 +55,8 @@ pub struct Disk {
     /// The time between those ticks.
     tick_period: Duration,
     are_writes_hung: bool,
+    /// Whether the controller had marked it as slow at the last tick.
+    is_marked: bool,
     /// When the disk last had to wait for a file descriptor or for memory, if that was recent.
     last_shortage: Option<Instant>,
     /// The committed position of each replica that was dropped from this disk, which is reported to
@@ -180,11 +185,11 @@ impl Disk {
         Some(DiskReport { disk: self.id?, disk_session, state, position, total_bytes, free_bytes })
     }
 
-    /// `None` if the disk is stalled or full, since its backlog then says nothing about the load.
+    /// `None` if the disk is stalled, full or marked as slow, since its backlog then says nothing about the load.
     pub fn commit_and_step_time(&self, now: Instant) -> Option<[Duration; 2]> {
         let [save_time, _] = self.save_health.times(self.copy().backlog(now), now);
         let times = self.health.times(self.writes.backlog(now), now).map(|it| it.max(save_time));
-        (self.is_serving() && !self.is_full).then_some(times)
+        (self.is_serving() && !self.is_full && !self.is_marked).then_some(times)
     }
 
     pub fn metrics(&self, now: Instant) -> DiskMetrics {
@@ -351,16 +356,17 @@ impl Disk {
     /// watched, since they may wait for free space.
     pub fn tick(&mut self, env: &mut Env, elapsed: Duration) {
         self.reads.tick(elapsed);
-        if self.working().is_none() {
-            return;
-        }
+        let Some(id) = self.working() else { return };
+        self.is_marked = env.view.cluster.is_slow(env.view.config.id, id);
+        self.quiet_for += elapsed;
+        // The clock is slowed, since a longer timeout would make a disk that hangs seem to recover at its mark.
+        let elapsed = if self.is_marked { elapsed / TIMEOUTS_IF_MARKED } else { elapsed };
         let (now, timeout) = (env.view.now(), env.view.config.settings.stall_timeout);
         self.last_shortage.take_if(|at| now - *at > SHORTAGE_AFTERMATH);
         let (backlog, reads_hang) = (self.writes.backlog(now), self.are_reads_hung(env.view));
         let writes_hang = !self.is_full && self.health.spend(elapsed, backlog, timeout);
         let saves_hang =
             !self.is_full && self.save_health.spend(elapsed, self.copy().backlog(now), timeout);
-        self.quiet_for += elapsed;
         let maintenance_hangs =
             self.quiet_for.saturating_sub(self.tick_period) > TIMEOUTS_PER_MAINTENANCE * timeout;
         self.are_writes_hung = writes_hang

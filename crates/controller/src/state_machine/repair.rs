@@ -1,5 +1,5 @@
 //! Moves replicas off disks that are lost, long absent, long slow or being drained, most under-replicated
-//! first.
+//! first. A partition that has come to depend on a slow or stalled disk does not wait for the repair grace.
 //!
 //! # Invariant
 //!
@@ -24,6 +24,8 @@ use crate::rules::{self, Health};
 /// How long the disk of a move's new replica may be unhealthy. A new replica holds little, so its
 /// disk is given up on sooner than others.
 const NEW_REPLICA_GRACE: Duration = Duration::from_secs(30);
+/// How long a disk may be slow or stalled before the partitions that [depend](depends_on) on it leave it.
+const AILING_GRACE: Duration = Duration::from_secs(10);
 /// Bounds the work of one pass. The partitions that it skips come first in a later one.
 const FAILURES_PER_PASS: usize = 64;
 /// Bounds the change of the metadata that one pass makes, which each broker applies in one step.
@@ -62,6 +64,10 @@ impl Repair {
         let leaving: Evacuations = pending.index().occupied_disks().filter_map(leave).collect();
         let on_those = leaving.keys().flat_map(|&it| &pending.index().disk(it).partitions);
         let mut due = Vec::from_iter(on_those.chain(&pending.index().moving).copied());
+        for &disk in self.unhealthy_since.keys().filter(|&&it| self.is_ailing(pending, it)) {
+            let partitions = pending.index().disk(disk).partitions.iter();
+            due.extend(partitions.filter(|&&id| depends_on(pending, id, disk)));
+        }
         due.sort();
         due.dedup();
         let mut by_danger = BTreeMap::<_, Vec<_>>::new();
@@ -150,6 +156,15 @@ impl Repair {
         }
     }
 
+    /// Whether the disk is within the repair grace, but has been slow or stalled for a while on a broker that
+    /// runs. Unlike a broker that restarts, it is not expected back.
+    fn is_ailing(&self, pending: &PendingImage, disk: Place) -> bool {
+        (pending.is_slow(disk) || pending.disk_state(disk) == Some(DiskState::Stalled))
+            && pending.cluster().is_up(disk.broker)
+            && self.unhealthy_for(pending, disk) >= AILING_GRACE
+            && matches!(self.action(pending, disk), RepairAction::Grace(_))
+    }
+
     /// The disks that the controller itself chose as a move's targets, and that have since failed
     /// or stayed unhealthy or cut off.
     fn failing_targets(&self, pending: &PendingImage, id: PartitionId) -> Vec<Place> {
@@ -179,7 +194,9 @@ impl Repair {
         let failing = self.failing_targets(pending, id);
         let reason = |place| {
             let of_disk = leaving.get(&place).copied();
-            Some((place, of_disk.or(failing.contains(&place).then_some(MoveReason::Repair))?))
+            let is_urgent = failing.contains(&place)
+                || self.is_ailing(pending, place) && depends_on(pending, id, place);
+            Some((place, of_disk.or(is_urgent.then_some(MoveReason::Repair))?))
         };
         target_places(pending.partition(id)).into_iter().filter_map(reason).collect()
     }
@@ -210,6 +227,15 @@ impl Repair {
             }
         }
     }
+}
+
+/// Whether another of the partition's replicas is unhealthy too, and without this disk it is under min ISR
+/// or has one copy.
+fn depends_on(pending: &PendingImage, id: PartitionId, disk: Place) -> bool {
+    let partition = pending.partition(id);
+    let others = partition.replicas.iter().filter(|it| place(it) != disk);
+    others.clone().any(|it| pending.health(place(it)) < Health::Full)
+        && rules::brokers_in_sync(others) < partition.min_isr.max(2).into()
 }
 
 /// Whether another disk is in use at this one's path, so that it will not come back by itself. It

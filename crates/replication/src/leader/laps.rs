@@ -7,7 +7,8 @@
 //!
 //! A lap is late only beside at least two other in-sync replicas, and beside the slowest of them. So
 //! slowness that two replicas share makes neither late, and commits would have gained the whole
-//! difference without the late one.
+//! difference without the late one. For a follower that is marked already, the leader alone will do, or its mark
+//! would lapse while it stands in for another.
 
 use std::time::Duration;
 
@@ -77,13 +78,12 @@ impl Leader {
             let (id, durable) =
                 peer.map_or((self.replica_id, own), |it| (it.replica.id, it.durable()));
             // One that was removed for being late goes on being timed, to show whether it still is.
-            let is_marked = peer.is_some_and(|it| {
-                !it.is_in_sync() && cluster.is_slow(it.replica.node, it.replica.disk)
-            });
+            let is_marked =
+                peer.is_some_and(|it| cluster.is_slow(it.replica.node, it.replica.disk));
             let is_member = peer.is_none_or(|it| it.is_in_sync() || it.was_late);
             // A move loads the replica that it copies from, which must not lose its place for that.
             let is_timed = is_marked || is_member && self.confirmed.moving.is_none();
-            let others = self.durable_without(id, own).filter(|_| is_timed);
+            let others = self.durable_without(id, own, is_marked).filter(|_| is_timed);
             let slot = self.peers.get_mut(index).map_or(&mut self.own_lap, |it| &mut it.lap);
             let Some(others) = others else {
                 *slot = None;
@@ -116,11 +116,17 @@ impl Leader {
     }
 
     /// How far the log is durable on all the other in-sync replicas. `None` if there are fewer than
-    /// two, or one has yet to adopt the epoch.
-    fn durable_without(&self, id: ReplicaId, own: Option<Offset>) -> Option<Offset> {
+    /// two, unless `one_will_do`, or one has yet to adopt the epoch.
+    fn durable_without(
+        &self,
+        id: ReplicaId,
+        own: Option<Offset>,
+        one_will_do: bool,
+    ) -> Option<Offset> {
         let peers = self.peers.iter().filter(|it| it.is_in_sync() && it.replica.id != id);
         let mut others = peers.map(|it| it.durable()).chain((id != self.replica_id).then_some(own));
-        let first_two = others.next()?.min(others.next()?);
+        let first = others.next()?;
+        let first_two = first.min(others.next().or(one_will_do.then_some(first))?);
         others.fold(first_two, Option::min)
     }
 }

@@ -1,11 +1,12 @@
 //! A disk, a broker or a link that is much slower than its peers stops holding up commits, and is named.
 
+mod needed;
 mod shared;
 mod starved;
 
 use std::time::Duration;
 
-use hawser_protocol::peer::admin::Slowness;
+use hawser_protocol::peer::admin::{Place, Slowness};
 use hawser_sim::dice::Dice;
 use hawser_sim::world::LinkPace;
 
