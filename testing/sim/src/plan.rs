@@ -49,6 +49,7 @@ pub struct Workload {
     pub voter_change_pause: Duration,
     pub removes_founders: bool,
     pub sends_oversized_input: bool,
+    pub has_share_groups: bool,
 }
 
 impl Plan {
@@ -217,6 +218,7 @@ fn workload(dice: &mut Dice, setup: &Setup, forecast: &Forecast) -> Workload {
         removes_founders: !loses_disks || setup.controllers < 3,
         resizes: !forecast.wipes_overlap,
         sends_oversized_input: dice.chance(0.2),
+        has_share_groups: false,
         recreates_a_topic: dice.chance(0.3),
     }
 }

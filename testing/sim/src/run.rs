@@ -114,7 +114,7 @@ fn play(plan: Plan, dice: Dice) -> Sim {
         let switches = sim.dice.chance(0.2);
         sim.add_client(tiered::Meddler { switches });
     }
-    let shares = sim.setup.broker.share_groups.then(|| sharing::begin(&mut sim, &plan.workload));
+    let shares = plan.workload.has_share_groups.then(|| sharing::begin(&mut sim, &plan.workload));
     // Mostly the storm meets a working cluster, but sometimes one that has not yet formed.
     if sim.dice.chance(0.9) {
         sim.run_at_most(RECOVERY_BOUND, |sim| {

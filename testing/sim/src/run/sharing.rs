@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use hawser_model::dynamic::share;
-use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::IncrementalAlterConfigsRequest;
 use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_share_judge::history::{self as judged, Settings};
 
 use super::{RECOVERY_BOUND, recover};
@@ -27,7 +27,7 @@ use crate::world::{Sim, audit};
 const GROUP_RESOURCE: i8 = 32;
 
 pub fn allow(plan: &mut Plan, dice: &mut Dice) {
-    plan.setup.broker.share_groups = true;
+    (plan.setup.broker.share_groups, plan.workload.has_share_groups) = (true, true);
     let settings = &mut plan.setup.broker.coordinator.share;
     (settings.lock_duration.min, settings.record_locks.min) = (millis(1), 1);
     (settings.session_timeout.min, settings.session_timeout.default) = (SESSION, SESSION);
@@ -59,8 +59,16 @@ pub fn begin(sim: &mut Sim, workload: &Workload) -> Vec<Rc<Group>> {
     let (brokers, opened) = (Vec::from_iter(sim.setup.brokers()), groups.clone());
     let founder = Script::new("founder of share groups", &mut sim.dice, async move |mut actor| {
         let broker = Role::Broker(brokers[0]);
-        // A repeat finds that it exists.
-        _ = actor.insist(&broker, &letters.request(), 7, |it| it.topics[0].error_code).await;
+        let creation = letters.request();
+        loop {
+            match actor.insist(&broker, &creation, 7, |it| it.topics[0].error_code).await {
+                // A repeat finds that it exists.
+                Ok(_) | Err(ErrorCode::TopicAlreadyExists) => break,
+                // The third broker has yet to join.
+                Err(ErrorCode::InvalidReplicationFactor) => actor.rest(millis(200)).await,
+                Err(code) => panic!("the topic for dead letters was refused with {code:?}"),
+            }
+        }
         let request = IncrementalAlterConfigsRequest::default().with_resources(resources);
         let answer = actor.insist(&broker, &request, 1, |it| {
             it.responses.iter().map(|it| it.error_code).find(|it| *it != 0).unwrap_or(0)
