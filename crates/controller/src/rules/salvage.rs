@@ -41,6 +41,16 @@ pub fn doubt_holders(
         let mut added = Vec::from_iter(unlisted.map(|it| it.id));
         added.sort_by_key(|&it| Reverse(it));
         added.truncate(needed.saturating_sub(earlier_needed) as usize);
+        // A move has dropped replicas since, and left too few for the earlier number. But one that has been in
+        // sync since has all that the earlier salvage left in doubt.
+        if needed < earlier_needed
+            && replicas.iter().filter(vouches).count() < earlier_needed as usize
+        {
+            let trusted = replicas.iter().filter(|it| {
+                matches!(it.state, ReplicaState::InSync | ReplicaState::Eligible) && vouches(it)
+            });
+            return Box::new(Vouchers { replicas: trusted.map(|it| it.id).collect(), needed });
+        }
         Box::new(Vouchers {
             replicas: replicas.iter().filter(vouches).map(|it| it.id).chain(added).collect(),
             needed: needed.max(earlier_needed),
@@ -107,6 +117,24 @@ mod tests {
         let new = replica(4, ReplicaState::Behind);
         assert_eq!(salvage_twice(|all| all.push(new)), (vec![1, 2, 4], 3));
         assert_eq!(salvage_twice(|all| all[1] = new), (vec![1], 2));
+    }
+
+    /// The simulator found this as seed 800000000000410.
+    #[test]
+    fn a_replica_that_was_in_sync_between_two_salvages_needs_no_dropped_one_beside_it() {
+        let vouchers_with = |second: ReplicaState| {
+            let mut partition = Partition { min_isr: 3, ..leaderless() };
+            partition.replicas.push(replica(4, ReplicaState::Behind));
+            let has_kept_running = Some(|it: &Replica| it.id.get() == 2);
+            doubt_holders(&mut partition, has_kept_running);
+            partition.replicas.pop();
+            partition.replicas[1].state = second;
+            doubt_holders(&mut partition, has_kept_running);
+            let Vouchers { replicas, needed } = *partition.evidence.vouchers.unwrap();
+            replicas.len() >= needed as usize
+        };
+        assert!(vouchers_with(ReplicaState::InSync));
+        assert!(!vouchers_with(ReplicaState::Doubtful));
     }
 
     /// Replica 1's disk has died, and the others report empty logs.
