@@ -40,7 +40,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_access::{Rights, User};
-use hawser_model::{Map, Nonce, PartitionId};
+use hawser_model::{Instant, Map, Nonce, PartitionId};
 use hawser_protocol::kafka::{
     Request, RequestBody, Response, api_versions, is_of_share_groups, refuse_if_misrouted,
 };
@@ -76,8 +76,10 @@ const OLD_CONNECTION_AGE: Duration = Duration::from_secs(10);
 
 pub struct Requests {
     connections: Connections,
-    /// The requests of each connection that is being probed, in their order.
+    /// The requests of each connection that is being probed or awaits a coordinator, in their order.
     parked: Map<ConnectionId, Vec<(RequestId, Request)>>,
+    /// Until when each connection's first parked request awaits its coordinator.
+    load_deadlines: Map<ConnectionId, Instant>,
     purgatory: Purgatory,
     producers: produce::Producers,
     fetches: Fetches,
@@ -91,6 +93,7 @@ impl Requests {
         Self {
             connections,
             parked,
+            load_deadlines: Map::default(),
             purgatory,
             producers,
             fetches: Fetches::new(boot),
@@ -116,6 +119,7 @@ impl Requests {
 
     pub fn disconnect(&mut self, out: &mut Outbox, connection: ConnectionId) {
         self.connections.close(connection);
+        self.load_deadlines.remove(&connection);
         self.producers.disconnect(connection);
         fetch::close_sessions(out, &mut self.fetches, connection);
         self.shares.disconnect(out, connection);
@@ -170,6 +174,10 @@ impl Requests {
         let Some((sender, rights)) = reviewed.filter(|_| is_served) else {
             return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));
         };
+        if share_calls::awaits_load(cx, &mut self.load_deadlines, id, &rights, &request.body) {
+            self.parked.insert(id.connection, vec![(id, request)]);
+            return;
+        }
         match doubts::judge(cx, id, (sender, &rights), &request) {
             Action::Take => {}
             Action::Probe => {
@@ -233,13 +241,13 @@ impl Requests {
         }
     }
 
-    /// Serves the requests that have waited for a probe, unless their client has gone.
+    /// Serves the requests that have waited for a probe or a coordinator, unless their client has gone.
     pub fn unpark(&mut self, cx: &mut Context, connection: ConnectionId, outcome: Outcome) {
-        let (view, waits) = (cx.view, matches!(outcome, Outcome::Probed(true)));
-        if waits {
-            cx.late_mut().note_proof(connection, view);
-        } else {
-            self.connections.close(connection);
+        let view = cx.view;
+        match outcome {
+            Outcome::Due => {}
+            Outcome::Probed(true) => cx.late_mut().note_proof(connection, view),
+            _ => self.connections.close(connection),
         }
         for (id, request) in self.parked.remove(&connection).unwrap_or_default() {
             self.serve(cx, id, request);

@@ -1,7 +1,13 @@
 //! Joins [`Shares`](super::shares::Shares) to the connections, which know a waiting member's rights, and to the
 //! purgatory, where its answer waits.
 
-use hawser_access::Rights;
+use std::time::Duration;
+
+use hawser_access::Operation::{Delete, Read};
+use hawser_access::{Resource, Rights};
+use hawser_coordinator::Groups;
+use hawser_model::{Instant, Map};
+use hawser_protocol::kafka::RequestBody;
 use hawser_protocol::peer::share;
 use hawser_share::Holder;
 
@@ -9,7 +15,43 @@ use super::Requests;
 use super::context::Context;
 use super::purgatory::Waiting;
 use super::shares::{Answer, Call};
-use crate::waiter::{Outcome, ShareTask};
+use crate::coordinators::coordinating_partition;
+use crate::event::{ConnectionId, RequestId};
+use crate::waiter::{Outcome, ShareTask, Waiter};
+
+/// Stock clients wait far longer for the response.
+const WAIT_FOR_LOAD: Duration = Duration::from_secs(5);
+const RECHECK_AFTER: Duration = Duration::from_millis(10);
+
+/// Whether a reset or a deletion of offsets is to wait for its coordinator. If so, a timer unparks its connection.
+///
+/// franz-go repeats neither after an error. A new cluster names a coordinator as soon as the internal topic is
+/// created, when that broker may still be loading it, or have yet to hear of it.
+pub fn awaits_load(
+    cx: &mut Context,
+    deadlines: &mut Map<ConnectionId, Instant>,
+    RequestId { connection, .. }: RequestId,
+    rights: &Rights,
+    request: &RequestBody,
+) -> bool {
+    let (operation, group) = match request {
+        RequestBody::AlterShareGroupOffsets(it) => (Read, &it.group_id),
+        RequestBody::DeleteShareGroupOffsets(it) => (Delete, &it.group_id),
+        _ => return false,
+    };
+    let (view, now) = (cx.view, cx.view.now());
+    let until = deadlines.remove(&connection).unwrap_or(now + WAIT_FOR_LOAD);
+    let log = coordinating_partition::<Groups>(view, group).ok();
+    let waits = now < until
+        && rights.allows(operation, Resource::Group(group))
+        && log.is_none_or(|it| view.leader_of(it) == Some(view.config.id))
+        && cx.groups_with(group).is_none();
+    if waits {
+        deadlines.insert(connection, until);
+        cx.out().set_timer(now + RECHECK_AFTER, Waiter::Parked(connection));
+    }
+    waits
+}
 
 impl Requests {
     pub(super) fn serve_share_call(&mut self, cx: &mut Context, rights: &Rights, call: Call) {

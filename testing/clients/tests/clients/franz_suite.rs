@@ -28,11 +28,6 @@ fn passes() -> Result<()> {
 fn its_share_groups_pass() -> Result<()> {
     let mut suite = hawser_stock::franz_suite()?;
     let cluster = Subject::start_with_share_groups(3)?;
-    // `TestShareGroupOffsetsAdmin` does not retry while a new cluster's coordinators are loading.
-    let admin = cluster.admin();
-    for group in (0..100).map(|it| it.to_string()) {
-        admin.committed_offsets(&group)?;
-    }
     let records = std::env::var("KGO_TEST_RECORDS").unwrap_or(RECORDS.into());
     suite.env("KGO_SEEDS", cluster.bootstrap()).env("KGO_TEST_RECORDS", records);
     let report =

@@ -1,5 +1,7 @@
 //! Leaders and coordinators that die, or are deposed without knowing it.
 
+use hawser_protocol::kafka::messages::FindCoordinatorRequest;
+
 use super::*;
 
 /// Of six records, 0 and 3 are accepted, 1 is released, and 2 is still held.
@@ -93,6 +95,17 @@ fn a_reset_is_not_undone_by_a_leader_that_still_has_the_old_state() {
     // The old state has nothing to deliver, so only the new member's arrival brings the reset to light.
     reset(&mut sim, jobs, 4);
     assert_eq!(worker_at_leader(&mut sim, jobs).take(&mut sim, 9), [(4, 1), (5, 1)]);
+}
+
+/// franz-go repeats no reset.
+#[test]
+fn a_reset_waits_for_a_new_clusters_coordinator() {
+    let mut sim = Sim::with(with_share_groups(short_memory(3)));
+    let jobs = sim.create_partition_with([A, B, C], &[]);
+    let lookup = FindCoordinatorRequest::default().with_key(GROUP);
+    assert_eq!(sim.request(A, &lookup, 3).unwrap().error_code, 0);
+    reset(&mut sim, jobs, 7);
+    assert_eq!(progress(&mut sim, jobs).0, 7);
 }
 
 #[test]
