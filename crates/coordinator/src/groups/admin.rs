@@ -14,13 +14,13 @@ use hawser_protocol::kafka::messages::{
     share_group_describe_response as share,
 };
 
+use super::Groups;
 use super::group::Group;
 use super::membership::Membership;
 use super::offsets::Offsets;
 use super::rebalances::Rebalances;
 use super::share::Share;
 use super::share_states::ShareProgress;
-use super::{Groups, check_group_id};
 use crate::wire::text;
 use crate::{Context, Cursor, Name, Workload};
 
@@ -144,21 +144,6 @@ impl Groups {
     /// then. `None` unless it is a share group.
     pub fn share_topics(&self, id: &str) -> Option<&BTreeMap<TopicId, u32>> {
         self.existing(id)?.share().map(Share::subscribed)
-    }
-
-    /// Counts these topics among a share group's, or no longer. The group must have no members, and
-    /// is created if it does not exist.
-    pub fn change_share_topics(
-        &mut self,
-        context: &mut Context,
-        id: &str,
-        added: &[TopicId],
-        removed: &[TopicId],
-    ) -> Result<(), ErrorCode> {
-        check_group_id(id)?;
-        self.with_group(context, id, |group, scope| {
-            group.make_share(scope)?.change_topics(scope, added, removed)
-        })
     }
 
     pub fn delete(&mut self, context: &mut Context, id: &str) -> Result<(), ErrorCode> {
