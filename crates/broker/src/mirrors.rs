@@ -130,8 +130,14 @@ impl Mirrors {
                     |groups: &mut Groups, context| {
                         let all = groups.holdings(context, is_copy).into_iter();
                         let holding = |(group, copied, own): (String, _, _)| {
-                            let is_share_group = groups.share_topics(&group).is_some();
-                            (group, Holding { copied, own, is_share_group })
+                            let topics = groups.share_topics(&group);
+                            let has_other_topics =
+                                topics.into_iter().flatten().any(|(&topic, _)| {
+                                    cluster.topic(topic).is_some()
+                                        && !is_copy(PartitionId { topic, index: 0 })
+                                });
+                            let is_share_group = topics.is_some();
+                            (group, Holding { copied, own, is_share_group, has_other_topics })
                         };
                         all.map(holding).collect()
                     },

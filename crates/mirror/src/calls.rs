@@ -63,6 +63,8 @@ pub struct Holding {
     /// See [`crate::progress::Moved`].
     pub own: Vec<(PartitionId, Option<Offset>)>,
     pub is_share_group: bool,
+    /// Whether it is a share group that knows other topics than the mirror's.
+    pub has_other_topics: bool,
 }
 
 /// A partition that this broker leads.

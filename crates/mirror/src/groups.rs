@@ -1,12 +1,15 @@
-//! Which of a group's offsets are copied, and as what.
+//! Which of a group's offsets and configs are copied, and as what.
 //!
 //! # Invariant
 //!
 //! No copied offset lies beyond the committed end of the copy, where a consumer would be reset or would skip
 //! the records that take those offsets after a forced promotion.
 
+use hawser_model::dynamic::{DynamicSetting, Values};
 use hawser_model::metadata::Cluster;
+use hawser_model::share::ShareSettings;
 use hawser_model::{Map, Offset, PartitionId};
+use hawser_protocol::peer::admin::Edit;
 
 use crate::calls::CopiedOffset;
 use crate::survey::{Catalog, GroupOffsets};
@@ -42,11 +45,58 @@ pub fn clamp(offsets: &mut Vec<CopiedOffset>, ends: &Map<PartitionId, Offset>) {
     });
 }
 
+/// What gives a share group the configs that are set at its `source`. One that this cluster would refuse is left as it
+/// is `here`, so the promotion finds that it differs.
+pub fn config_edits(
+    settings: &ShareSettings,
+    source: &Values,
+    here: &Values,
+) -> Vec<(String, Edit)> {
+    let parsed = Values::from_iter(source.iter().filter_map(|(name, value)| {
+        Some((name.clone(), DynamicSetting::named(true, name).ok()?.parse(name, value).ok()?))
+    }));
+    let edit = |name: &str| {
+        if !source.contains_key(name) {
+            return here.contains_key(name).then_some(Edit::Delete);
+        }
+        let value = parsed.get(name).filter(|_| settings.check(name, &parsed).is_ok())?;
+        (here.get(name) != Some(value)).then(|| Edit::Set(value.clone()))
+    };
+    let names = settings.config(here).values().map(|it| it.0).into_iter();
+    names.filter_map(|name| Some((name.to_owned(), edit(name)?))).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use hawser_model::TopicId;
 
     use super::*;
+
+    #[test]
+    fn a_share_group_gets_those_of_its_sources_configs_that_this_cluster_would_take() {
+        use hawser_model::share::*;
+        let values = |pairs: &[(&str, &str)]| {
+            Values::from_iter(pairs.iter().map(|it| (it.0.to_owned(), it.1.to_owned())))
+        };
+        let source = values(&[
+            (RESET, "earliest"),
+            (RENEW, "FALSE"),
+            (LOCK_DURATION, "1000"),
+            (DELIVERY_LIMIT, "many"),
+            ("share.of.a.later.release", "1"),
+        ]);
+        let here = values(&[
+            (RENEW, "false"),
+            (LOCK_DURATION, "15000"),
+            (DEAD_LETTER_TOPIC, "dlq.old"),
+            (hawser_model::dynamic::SESSION_TIMEOUT, "50000"),
+        ]);
+
+        let edits = config_edits(&ShareSettings::default(), &source, &here);
+
+        let set = (RESET.to_owned(), Edit::Set("earliest".into()));
+        assert_eq!(edits, [(DEAD_LETTER_TOPIC.to_owned(), Edit::Delete), set]);
+    }
 
     #[test]
     fn no_offset_is_copied_beyond_the_end_of_the_copy_or_without_knowing_it() {

@@ -181,6 +181,12 @@ impl Progress {
         self.blind_spots.iter().cloned().chain(groups)
     }
 
+    /// Whether all the [hindrances](Self::hindrances) are configs, which the mirror may be about to copy.
+    pub fn lacks_only_group_configs(&self) -> bool {
+        let mut kinds = self.unserved_groups.values();
+        self.blind_spots.is_empty() && kinds.all(|it| matches!(it, GroupKind::OtherConfigs(_)))
+    }
+
     /// Whether nothing is left to be decided at the source.
     pub fn is_settled(&self) -> bool {
         self.caught_up

@@ -76,8 +76,8 @@ impl GroupKind {
                  `mirror promote` needs --leave-group for it"
             ),
             Self::OtherConfigs(how) => format!(
-                "the share group {group} brings only its starts, and {}; set its configs here, or give `mirror promote` \
-                 --leave-group for it",
+                "the share group {group} may act otherwise than at the source: {}; unless the mirror copies its \
+                 configs, set them here, or give `mirror promote` --leave-group for it",
                 hawser_model::text::escape_line(how)
             ),
             Self::Streams => format!(

@@ -10,7 +10,7 @@
 //! | `mirror-sample` | finds how far the source has compacted |
 //! | `mirror-topics` | on one broker only: looks for new topics, partitions and configs |
 //! | `mirror-permits` | on that same broker: follows ACLs and quotas |
-//! | `mirror-groups` | copies the offsets of the groups that this broker coordinates |
+//! | `mirror-groups` | copies the offsets of the groups that this broker coordinates, and share groups' configs |
 //! | `mirror-troubles` | records in the metadata what the others keep failing at |
 //! | `mirror-strays` | in place of all those, after the promotion: notices writes at the source |
 //! | `mirror-restore` | in place of all those, if the source is the object store |
@@ -22,6 +22,7 @@
 mod comparing;
 mod confirmed;
 mod fetching;
+mod group_configs;
 mod groups;
 mod http;
 mod permits;
@@ -45,6 +46,7 @@ use hawser_broker::Event;
 use hawser_mirror::calls::{Answer, Call};
 use hawser_mirror::progress::Lags;
 use hawser_model::metadata::{Cluster, Mirror, MirrorState, Source};
+use hawser_model::share::ShareSettings;
 use hawser_model::{Map, NodeId, PartitionId, Timestamp};
 use hawser_protocol::peer::admin::{self, MirrorChange, Rejection, Reply};
 use parking_lot::Mutex;
@@ -84,7 +86,8 @@ pub struct Home {
     tiering: Tiering,
     seal: Seal,
     has_logins: bool,
-    share_groups: bool,
+    /// `None` if share groups are turned off.
+    share_groups: Option<ShareSettings>,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<(Answer, Timestamp)>>>,
 }
@@ -96,7 +99,7 @@ impl Mirrors {
         status: Arc<StatusCollector>,
         helpers: Handle,
         tiering: Tiering,
-        (seal, has_logins, share_groups): (Seal, bool, bool),
+        (seal, has_logins, share_groups): (Seal, bool, Option<ShareSettings>),
     ) -> Arc<Self> {
         let (next_id, waiting, workers) = Default::default();
         let home = Arc::new(Home {
@@ -180,7 +183,8 @@ impl MirrorStatus for Mirrors {
 
 impl Home {
     fn serves_share_groups(&self, cluster: &Cluster) -> bool {
-        self.share_groups && cluster.feature_level() >= hawser_model::dynamic::share::SINCE
+        self.share_groups.is_some()
+            && cluster.feature_level() >= hawser_model::dynamic::share::SINCE
     }
 
     fn call(&self, call: Call) -> Awaited {

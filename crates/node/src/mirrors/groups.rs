@@ -12,9 +12,9 @@ use hawser_mirror::topics::{Selector, copy_of};
 use hawser_model::PartitionId;
 use hawser_model::metadata::{Cluster, Topic};
 
-use super::confirmed;
 use super::topics::repeat;
 use super::worker::Worker;
+use super::{confirmed, group_configs};
 use crate::client::{Remote, check};
 
 /// Keeps one call short, since the broker serves it in one step.
@@ -48,6 +48,11 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
             held.get(it).is_some_and(|it| it.is_share_group)
         })?;
         found.extend(named);
+        let followed = held.iter().filter(|(group, it)| {
+            let has_starts = || found.get(*group).is_some_and(|it| !it.is_empty());
+            it.is_share_group && it.own.is_empty() && !it.has_other_topics && has_starts()
+        });
+        let followed = Vec::from_iter(followed.map(|it| it.0.clone()));
 
         let name_of = |id: &PartitionId| cluster.topic(id.topic).map(|it| it.name.as_str());
         let mut names =
@@ -96,6 +101,7 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
             !it.offsets.is_empty() || !it.gone.is_empty()
         });
         store(worker, cluster, changes)
+            .and(group_configs::follow(worker, &mut source, cluster, &followed))
             .and(listed)
             .and(history.unwrap_or(Ok(())).context("no offset is set back or deleted"))
             .and(failure.or(other_failure).map_or(Ok(()), Err))

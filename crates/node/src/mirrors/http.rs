@@ -16,6 +16,7 @@ use hawser_mirror::topics::{self, Selector};
 use hawser_model::Offset;
 use hawser_model::metadata::{Cluster, Mirror, MirrorState, Permission, Source, Topic};
 use hawser_model::mirroring;
+use hawser_model::share::ShareSettings;
 use hawser_protocol::peer::admin::MirrorChange;
 
 use super::topics::describe;
@@ -127,7 +128,7 @@ impl Mirrors {
             let sight = source.check_sight_of_groups(&mirror.selection.groups);
             let hidden = source.find_hidden_topics(&selector, &catalog);
             let blind_spots = blind_spots(&hidden, &sight);
-            let unserved = source.unserved_groups(cluster, takes_group);
+            let unserved = source.unserved_groups((cluster, None), takes_group);
             // Before the offsets, so that those include whatever has ceased to be pending.
             let pending = sight.and_then(|_| match is_full {
                 true => source.pending_groups(&catalog, takes_group),
@@ -187,7 +188,12 @@ impl Mirrors {
                 own.is_none_or(|it| !remote.cluster().ends_with(&it)),
                 "--from leads to this very cluster"
             );
-            let mut plan = plan(&mut remote, &selector, cluster, (&name, &selection.groups))?;
+            let mut plan = plan(
+                &mut remote,
+                &selector,
+                (cluster, mirrors.home.share_groups.as_ref()),
+                (&name, &selection.groups),
+            )?;
             let (permits, remarks) = permits::read(&mut remote, &selection, cluster)?;
             plan.surplus = mirroring::surplus_of(&permits, cluster, &selection);
             plan.remarks.extend(remarks.into_iter().map(|it| (it, Vec::new())));
@@ -231,7 +237,7 @@ fn blind_spots(hidden: &Result<Option<&str>>, sight: &Result<bool>) -> Vec<Strin
 fn plan(
     source: &mut Remote,
     selector: &Selector,
-    cluster: &Cluster,
+    (cluster, settings): (&Cluster, Option<&ShareSettings>),
     (mirror, pattern): (&str, &str),
 ) -> Result<MirrorPlan> {
     let mut catalog = source.catalog(None)?;
@@ -279,7 +285,7 @@ fn plan(
     let unseen =
         blind_spots(&hidden, &sight).into_iter().chain(hidden.err().map(|why| format!("{why:#}")));
     unseen.for_each(|it| remark(format!("this will hold up the promotion: {it}"), None));
-    let unserved = source.unserved_groups(cluster, |it| selector.takes_group(it));
+    let unserved = source.unserved_groups((cluster, settings), |it| selector.takes_group(it));
     unserved.iter().flatten().for_each(|(name, kind)| remark(kind.describe(name), None));
     let failure = failure.or(sight.err()).or(unserved.err());
     failure.inspect(|why| remark(format!("some groups cannot be read: {why:#}"), None));

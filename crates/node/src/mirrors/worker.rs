@@ -81,7 +81,7 @@ impl Worker {
     }
 
     /// Another mirror may have been created under its name.
-    fn goes_on(&self, cluster: &Cluster) -> bool {
+    pub fn goes_on(&self, cluster: &Cluster) -> bool {
         cluster.mirror(&self.mirror.name).is_some_and(|it| {
             let Mirror { source, source_cluster, selection, .. } = &self.mirror;
             (it.state == MirrorState::Promoted) == self.is_for_promoted()

@@ -84,7 +84,10 @@ impl Node<'_> {
                     is_optional: self.config.security.node_secret_optional,
                 },
                 self.config.authenticates_clients(),
-                self.config.broker.share_groups,
+                self.config
+                    .broker
+                    .share_groups
+                    .then(|| self.config.broker.coordinator.share.clone()),
             ),
         );
         status.look_up_with(

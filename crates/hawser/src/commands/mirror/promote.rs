@@ -94,10 +94,13 @@ pub fn when_caught_up(
     let mut quiet = None;
     let look = loop {
         let mut outcome = look_again(target, name, &mut quiet);
-        if let Ok((look, _)) = &mut outcome {
+        if let Ok((look, is_ready)) = &mut outcome {
             look.progress.unserved_groups.retain(|it, _| !left.contains(it));
             let is_hindered = look.progress.hindrances().next().is_some();
-            ensure!(!is_hindered, "nothing was promoted.\n{}", look.describe(name));
+            let may_mend = look.progress.lacks_only_group_configs()
+                && (!look.progress.caught_up || began.elapsed() < SETTLING);
+            *is_ready &= !is_hindered;
+            ensure!(!is_hindered || may_mend, "nothing was promoted.\n{}", look.describe(name));
         }
         let is_late = began.elapsed() > wait.max(SETTLING + QUIET);
         match outcome {

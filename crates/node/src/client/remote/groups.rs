@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use hawser_mirror::samples::Samples;
 use hawser_mirror::survey::{Catalog, GroupKind, GroupOffsets};
 use hawser_model::metadata::{Cluster, Operation, Topic};
+use hawser_model::share::ShareSettings;
 use hawser_model::{NodeId, Offset};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::offset_fetch_request::{
@@ -149,10 +150,11 @@ impl Remote {
         Ok(pending)
     }
 
-    /// Those that could not go on in this cluster as they are.
+    /// Those that could not go on in this cluster as they are. Given its `settings`, as they will be once a mirror
+    /// has copied their configs.
     pub fn unserved_groups(
         &mut self,
-        cluster: &Cluster,
+        (cluster, settings): (&Cluster, Option<&ShareSettings>),
         takes_group: impl Fn(&str) -> bool,
     ) -> Result<BTreeMap<String, GroupKind>> {
         let mut found = BTreeMap::new();
@@ -168,7 +170,8 @@ impl Remote {
         for (group, _) in
             Vec::from_iter(found.extract_if(.., |_, it| are_served && *it == GroupKind::Share))
         {
-            let difference = self.compare_configs(&group, cluster.configs().of(Some(&group)))?;
+            let difference =
+                self.compare_configs(&group, cluster.configs().of(Some(&group)), settings)?;
             found.extend(difference.map(|it| (group, GroupKind::OtherConfigs(it))));
         }
         Ok(found)

@@ -5,8 +5,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use hawser_mirror::groups::config_edits;
 use hawser_mirror::survey::{GroupOffsets, Survey};
 use hawser_model::dynamic::Values;
+use hawser_model::share::ShareSettings;
 use hawser_model::{NodeId, Offset};
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_share_group_offsets_request::DescribeShareGroupOffsetsRequestGroup;
@@ -104,24 +106,52 @@ impl Remote {
         Some(finished)
     }
 
-    /// Says which of the configs that are set on the group differ `here`, if any, or why that is not known.
-    pub(super) fn compare_configs(&mut self, group: &str, here: &Values) -> Result<Option<String>> {
-        let resource = DescribeConfigsResource::default().with_resource_type(Resource::Group as i8);
-        let resource =
-            resource.with_resource_name(group.to_owned().into()).with_configuration_keys(None);
-        let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
-        let result = self
-            .call_any(&request, DESCRIBE_CONFIGS_VERSION)?
-            .results
-            .pop()
-            .context("no configs were described")?;
-        if let Err(why) = check(result.error_code) {
-            return Ok(Some(format!("the mirror's user cannot read its configs ({why:#})")));
+    /// The configs that are set on each group itself, or why they cannot be read.
+    pub fn group_configs(&mut self, groups: &[String]) -> Result<Vec<(String, Result<Values>)>> {
+        let resource = |group: &String| {
+            let resource =
+                DescribeConfigsResource::default().with_resource_type(Resource::Group as i8);
+            resource.with_resource_name(group.clone().into()).with_configuration_keys(None)
+        };
+        let mut found = Vec::new();
+        for groups in groups.chunks(GROUPS_AT_ONCE) {
+            let request = DescribeConfigsRequest::default()
+                .with_resources(groups.iter().map(resource).collect());
+            let mut results = self.call_any(&request, DESCRIBE_CONFIGS_VERSION)?.results;
+            results.retain(|it| groups.iter().any(|group| group == it.resource_name.as_str()));
+            for result in results {
+                let set = result.configs.iter().filter(|it| it.config_source == SET_ON_GROUP);
+                let set = set.map(|it| {
+                    (it.name.to_string(), it.value.as_deref().unwrap_or_default().to_owned())
+                });
+                found.push((
+                    result.resource_name.to_string(),
+                    check(result.error_code).map(|()| set.collect()),
+                ));
+            }
         }
-        let set = result.configs.iter().filter(|it| it.config_source == SET_ON_GROUP);
-        let set = set.map(|it| (it.name.as_str(), it.value.as_deref().unwrap_or_default()));
-        let lacking = set.filter(|(name, value)| {
+        Ok(found)
+    }
+
+    /// Says which of the configs that are set on the group differ `here`, if any, or why that is not known.
+    /// Given this cluster's `settings`, it leaves out those that a mirror would copy.
+    pub(super) fn compare_configs(
+        &mut self,
+        group: &str,
+        here: &Values,
+        settings: Option<&ShareSettings>,
+    ) -> Result<Option<String>> {
+        let described = self.group_configs(&[group.to_owned()])?.pop();
+        let set = match described.context("no configs were described")?.1 {
+            Ok(set) => set,
+            Err(why) => {
+                return Ok(Some(format!("the mirror's user cannot read its configs ({why:#})")));
+            }
+        };
+        let edits = settings.map(|it| config_edits(it, &set, here)).unwrap_or_default();
+        let lacking = set.iter().filter(|(name, value)| {
             here.get(*name).is_none_or(|it| !it.eq_ignore_ascii_case(value))
+                && edits.iter().all(|it| it.0 != **name)
         });
         let lacking = Vec::from_iter(lacking.map(|(name, value)| format!("{name}={value}")));
         Ok((!lacking.is_empty()).then(|| format!("here it lacks {}", lacking.join(", "))))
