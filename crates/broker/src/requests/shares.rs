@@ -43,6 +43,9 @@ use queue::Budget;
 use queues::Queues;
 use sessions::{Open, Session, Sessions};
 
+/// A session ends once more of its partitions than this do not exist, or may not be read.
+const MOST_UNREADABLE: usize = 1000;
+
 #[derive(Default)]
 pub struct Shares {
     sessions: Sessions,
@@ -83,7 +86,9 @@ impl Shares {
             });
             answer.note_acknowledgement(cx.view, key, result);
         }
-        if call.epoch == CLOSING_EPOCH {
+        let is_spoilt =
+            call.is_fetch && refuse_if_spoilt(cx, rights, self.sessions.get(holder), &mut answer);
+        if call.epoch == CLOSING_EPOCH || is_spoilt {
             let session = self.sessions.close(holder);
             self.queues.release(cx, holder, session.queues());
             return [displaced, Some(answer)];
@@ -244,6 +249,23 @@ impl Shares {
     pub fn open_requests(&self) -> u64 {
         self.sessions.open_requests()
     }
+}
+
+/// Refuses the session's unreadable partitions, if there are too many. Each takes a place from other users, and a row
+/// in every response. But none can just be dropped: it may yet become readable, and no client lists it twice.
+fn refuse_if_spoilt(cx: &Context, rights: &Rights, session: &Session, answer: &mut Answer) -> bool {
+    if session.places.len() <= MOST_UNREADABLE {
+        return false;
+    }
+    let refusal = |&key: &Key| {
+        Some((key, cx.view.find_for(rights, Read, &TopicRef::Id(key.0), key.1).err()?))
+    };
+    let refusals = Vec::from_iter(session.places.keys().filter_map(refusal));
+    let is_spoilt = refusals.len() > MOST_UNREADABLE;
+    for (key, code) in refusals.into_iter().filter(|_| is_spoilt) {
+        answer.note_refusal(cx.view, key, code);
+    }
+    is_spoilt
 }
 
 /// A partition that the client may read, and that this broker leads.

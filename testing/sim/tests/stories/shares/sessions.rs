@@ -131,3 +131,22 @@ fn a_session_may_list_as_many_partitions_as_the_limit_and_no_more() {
         rows.iter().filter(|it| it.error_code == ErrorCode::UnknownTopicOrPartition.code());
     assert_eq!(unknown.count(), 100_000);
 }
+
+#[test]
+fn a_session_with_too_many_unknown_partitions_ends_and_takes_no_place_from_others() {
+    let (mut sim, jobs, mut truck) = depot(&[], &[EARLIEST]);
+    write_history(&mut sim, &mut truck, 1);
+    let [mut ann, mut bob] = ["ann", "bob"].map(|it| Worker::at(&mut sim, A, it, jobs));
+    let listing = |worker: &Worker, unknown| {
+        let mut request = worker.next.clone().with_max_records(1);
+        let each = (0..=unknown).map(|it| FetchPartition::default().with_partition_index(it));
+        request.topics[0].partitions = each.collect();
+        request
+    };
+    ann.call(&mut sim, &listing(&ann, 99_999)).unwrap();
+    assert_eq!(ann.fetch(&mut sim, 1), Err(ErrorCode::ShareSessionNotFound));
+
+    bob.call(&mut sim, &listing(&bob, 1000)).unwrap();
+    let rows = bob.call(&mut sim, &listing(&bob, 0)).unwrap().responses.remove(0).partitions;
+    assert_eq!(rows.iter().filter(|it| it.error_code != 0).count(), 1000);
+}
