@@ -23,6 +23,7 @@ impl Sim {
             inbox: Vec::new(),
             ready: false,
             exited: false,
+            is_given_up: false,
             disks: BTreeMap::new(),
             claimed: Vec::new(),
             openings: 0,
@@ -52,7 +53,9 @@ impl Sim {
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Respond { id, response } => self.respond(node, id, response),
-            Effect::Close(connection) => self.hang_up_after_answers(connection),
+            Effect::Close(connection) => {
+                self.hang_up_after_answers(connection)
+            }
             Effect::Probe { id, caller: Caller::Kafka(request), proof } => {
                 self.probe(node, id, request, proof)
             }
@@ -89,6 +92,7 @@ impl Sim {
                 assert!(
                     result.is_ok()
                         || was_removed
+                        || self.broker(node).is_given_up
                         || self.checks.is_abandoned(memory)
                         || self.has_a_disk_of_another_cluster(node),
                     "a broker gave up: {result:?}"

@@ -62,6 +62,8 @@ pub struct BrokerRole {
     /// Clients are let in.
     pub ready: bool,
     pub exited: bool,
+    /// A story's operator has chosen a refused history over the one that this process follows.
+    pub is_given_up: bool,
     pub disks: BTreeMap<DiskSlot, OpenDisk>,
     /// The drives that are open or being opened.
     pub claimed: Vec<Bay>,

@@ -86,6 +86,10 @@ impl Sim {
 
     /// Runs the command, perhaps with `--from`. False if the status does not name it, or it has not helped.
     pub fn recover_controllers(&mut self, from: Option<NodeId>) -> bool {
+        if self.refusal().is_some_and(|it| it.histories.iter().any(|it| Some(it.0) == from)) {
+            let served = Vec::from_iter(self.setup.brokers().filter(|&it| self.is_ready(it)));
+            served.into_iter().for_each(|it| self.broker(it).is_given_up = true);
+        }
         self.recover_controllers_without(from, |_| true)
     }
 
