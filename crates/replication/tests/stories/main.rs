@@ -5,6 +5,7 @@ mod archive;
 mod log_start;
 mod replacing;
 mod rereading;
+mod torn;
 
 use std::time::Duration;
 
