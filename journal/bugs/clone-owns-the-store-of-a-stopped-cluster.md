@@ -1,8 +1,8 @@
 # Clones of whole machines can delete the objects of their stopped original
 
-Status: open
+Status: not fixed
 
-Fixed for clones that boot. It is what is left of [images of devices](image-of-a-device-owns-the-store.md).
+Fixed for clones that boot, and for images on another device of the original's machine. The rest is beyond any cure. It is what is left of [images of devices](image-of-a-device-owns-the-store.md).
 
 **How it shows.** A cluster is stopped, and its machines are cloned with their paths, addresses and the store's credentials. The clones start first, and a topic is deleted there. An original that still runs `f8a60b92` counts as stopped, since it renews no sign.
 
@@ -21,6 +21,10 @@ So every power cut, and every reboot of a standalone node, would stop the deleti
 **Fix.** Each disk's last sign names the kernel's boot. A broker whose machine has rebooted is *blank*: it votes neither way. The patch had it vote as a copy, so that the reboot of one machine in two, or of two in three, would have needed an operator.
 Now one broker that has not rebooted vouches for the rest. Otherwise `hawser claim-store` ends the wait, with no restart. A file of level 5 names no boot, so its age is compared with the machine's uptime.
 
-**What is left.** A clone that keeps the kernel's memory, or a container on the original's own host with its paths and addresses, has the same boot id. It is found out only once both have run.
+**Fix, for a container on the original's own host.** It has the same boot id, and can have the same paths and addresses. But its image is another device, so the sign now names the device's number too.
+A disk that comes back under another number, as a volume that is attached again may, counts as rebooted.
 
-**Tests.** `a_clone_of_a_whole_machine_deletes_no_object_while_its_original_is_stopped`, `one_machine_that_has_not_rebooted_vouches_for_the_others`, `the_store_cannot_be_claimed_while_another_process_signs_as_the_broker`.
+**Proof for the rest.** A clone that keeps the kernel's memory has the original's boot id, device numbers, files, settings and store. So has an image that is attached in the original's place, under its number.
+Its broker then reads just what the original's would at a plain restart, and must decide the same. To stop it is to need an operator after every restart of the processes. It is found out once both have run.
+
+**Tests.** `a_clone_of_a_whole_machine_deletes_no_object_while_its_original_is_stopped`, `an_image_on_another_device_of_the_same_machine_counts_as_rebooted`, `one_machine_that_has_not_rebooted_vouches_for_the_others`, `the_store_cannot_be_claimed_while_another_process_signs_as_the_broker`.

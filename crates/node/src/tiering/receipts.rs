@@ -86,7 +86,7 @@ pub struct Remembered {
     pub last: Option<LastSign>,
     /// Whether they have neither file. An operator deletes only the receipt.
     pub is_blank: bool,
-    /// Whether no disk was last written to since this machine booted.
+    /// Whether no disk was last written to since this machine booted, on the device that it is on now.
     pub has_rebooted: bool,
     /// The [`LastSign::line`] that this process continues, if any.
     pub line: Option<Nonce>,
@@ -210,7 +210,7 @@ impl Disk {
     fn has_rebooted(&self) -> io::Result<bool> {
         let path = self.path.join(LAST_SIGN);
         Ok(match text_of(&path)?.split_whitespace().nth(6) {
-            Some(boot) => boot != machine_boot()?,
+            Some(boot) => boot != boot_and_device(&fs::metadata(&path)?)?,
             // A file of feature level 5 has only its age to tell.
             None => {
                 let age = fs::metadata(path).and_then(|it| it.modified()).map(|it| it.elapsed());
@@ -246,7 +246,8 @@ impl Disk {
     fn note(&self, last: LastSign, may_create: bool) -> io::Result<()> {
         let LastSign { serial, boot, standing, line } = last;
         let (file, place) = (self.open(LAST_SIGN, may_create)?, &self.place);
-        let (identity, machine) = (identity(&file.metadata()?), machine_boot()?);
+        let metadata = file.metadata()?;
+        let (identity, machine) = (identity(&metadata), boot_and_device(&metadata)?);
         let text = format!("{serial:x} {boot} {standing} {identity} {place} {line} {machine}");
         overwrite(file, &format!("{text:127}\n"))
     }
@@ -257,9 +258,12 @@ impl Disk {
     }
 }
 
-/// The checksum of an id that the kernel draws at each boot, and which a clone of the machine therefore lacks.
-fn machine_boot() -> io::Result<String> {
-    Ok(format!("{:x}", long_checksum(&fs::read("/proc/sys/kernel/random/boot_id")?)))
+/// The checksum of an id that the kernel draws at each boot, which a clone of the machine therefore lacks, and of
+/// the file's device, which an image that is mounted on the same machine lacks.
+fn boot_and_device(file: &fs::Metadata) -> io::Result<String> {
+    let mut bytes = fs::read("/proc/sys/kernel/random/boot_id")?;
+    bytes.extend(file.dev().to_le_bytes());
+    Ok(format!("{:x}", long_checksum(&bytes)))
 }
 
 /// Empty if there is no such file.
@@ -281,4 +285,27 @@ fn overwrite(mut file: fs::File, text: &str) -> io::Result<()> {
 fn identity(file: &fs::Metadata) -> String {
     let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     format!("{}-{}", file.ino(), born.unwrap_or_default().as_nanos())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_image_on_another_device_of_the_same_machine_counts_as_rebooted() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (disk, path) = (
+            Disk { path: folder.path().into(), place: "here".into() },
+            folder.path().join(LAST_SIGN),
+        );
+        disk.note(LastSign::default(), true)?;
+        assert!(!disk.has_rebooted()?);
+
+        let [here, elsewhere] = [fs::metadata(&path)?, fs::metadata("/proc/uptime")?];
+        let text = text_of(&path)?.replace(&boot_and_device(&here)?, &boot_and_device(&elsewhere)?);
+        fs::write(&path, text)?;
+
+        assert!(disk.has_rebooted()?);
+        Ok(())
+    }
 }
