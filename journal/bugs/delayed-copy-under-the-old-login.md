@@ -2,7 +2,7 @@
 
 Status: fixed, wrong answer
 
-Fixed, unless [its connection stays open](no-login-fences-another.md). Found by a developer, by reading, and shown in a unit test.
+Fixed, and since then also if [its connection stays open](no-login-fences-another.md). Found by a developer, by reading, and shown in a unit test.
 
 **How it shows.** A cut holds a batch up. Its producer connects under a new login, repeats the batch, and writes more than five others. Once those have left memory, the delayed copy arrives, and is appended.
 

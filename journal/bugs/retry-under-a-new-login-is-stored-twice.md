@@ -16,7 +16,7 @@ Keeping ids secret, by hashing the one in the batch's body, was rejected. It cos
 
 **Cost.** It takes feature level 5, and holds for a producer from its first batch at that level. With logins, each idempotent batch costs two more SipHashes and a few lookups.
 
-**What is left.** [A delayed batch can be appended](no-login-fences-another.md) if its connection stays open.
+**Fixed since.** [A delayed batch was appended](no-login-fences-another.md) if its connection stayed open.
 
 **Tests.** `a_producer_is_the_same_under_a_new_login_and_back_under_the_old`, and beside it those of a thief and of the upgrade.
 `a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence` no longer expects the thief's own write to be refused. It checks the offsets of both instead.

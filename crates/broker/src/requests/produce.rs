@@ -16,6 +16,7 @@ mod decision;
 mod denials;
 mod newcomers;
 mod origin;
+mod overtakers;
 mod ownership;
 mod refusals;
 mod response;
@@ -90,6 +91,8 @@ enum Stage {
     Rejecting(ErrorCode, Option<PartitionId>),
     /// Waits for its producer's state to be read from the archive.
     Paging(Submitted),
+    /// Waits for a batch to be read that shows whether another login is its own producer's.
+    Identifying(Submitted, PartitionId),
     /// May be a retry, and waits for the disk to read batch headers, or for its turn to have that done.
     Searching(Submitted, Box<RetrySearch>, Option<Turn>),
     /// Is in the log, and waits for the high watermark to pass it.
@@ -224,6 +227,11 @@ impl Producers {
                     }
                     Err(ErrorCode::RequestTimedOut)
                 }
+            }
+            (Stage::Identifying(batch, partition), outcome) => {
+                let read = if let Outcome::Read(it) = outcome { it.batches } else { Vec::new() };
+                self.refusals.overtakers.take_read(partition, origin, &read);
+                self.write(cx, place, origin, batch, None, request.timeout)
             }
             (Stage::Searching(..), Outcome::ReadFailed(_)) => Err(ErrorCode::RequestTimedOut),
             (Stage::Rejecting(code, freed_in), Outcome::Confirmed(true)) => {

@@ -7,7 +7,6 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
-use hawser_coordinator::transactions::MAY_BE_LATE;
 use hawser_model::{Instant, ProducerId, ReplicaId, Sequence};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
@@ -44,16 +43,16 @@ pub fn decide(
     let leading @ Leading { replica_id, log, .. } = cx.leading(named.partition)?;
     let aliases = origin.aliases.expect("a batch with a stamp has them");
     let is_in_doubt = may_have_lost_state(cx, aliases.sent, named);
-    let (finding, id) = aliases.judge((&cx.view.cluster, log), (batch, stamp), is_in_doubt);
-    if finding == Finding::Judged(Verdict::Next)
+    let (mut finding, mut id) = aliases.judge((&cx.view.cluster, log), (batch, stamp), is_in_doubt);
+    let is_due = finding == Finding::Judged(Verdict::Next);
+    if is_due
         && batch.contents.kind == Kind::Plain
         && let Some(other) = aliases.overtaker((&cx.view.cluster, log), stamp)
     {
-        let writer = (named.id, stamp.id, stamp.epoch);
-        let refused_at = refusals.overtakers.get(writer).filter(|it| it.0 == other).map(|it| it.1);
-        if refused_at.is_none_or(|at| origin.opened_at <= at) {
-            refusals.overtakers.insert(writer, (other, refused_at.unwrap_or(cx.view.now())));
-            return Err(MAY_BE_LATE);
+        match refusals.overtakers.judge((named.id, log), (origin, stamp), other, cx.view.now())? {
+            Break(base) => return Ok((replica_id, Break(Found::UnreadBatch(base)))),
+            Continue(true) => (finding, id) = (Finding::Judged(Verdict::SequenceUsed), other),
+            Continue(false) => {}
         }
     }
     // The log is searched for one of a producer's batches at a time.
@@ -69,10 +68,20 @@ pub fn decide(
     let verdict =
         match look_up((leading, &cx.view.clock), named, judged, finding, (search, searches))? {
             // Other records of another user say nothing about this one's sequence.
+            Continue(Verdict::SequenceUsed) if is_due => {
+                refusals.overtakers.note_stranger(named.id, stamp);
+                Verdict::Next
+            }
             Continue(Verdict::SequenceUsed) if id != stamp.id && id.has_family() => {
                 Verdict::OutOfOrder
             }
             Continue(verdict) => verdict,
+            Break(Found::UnreadHeaders { range, search, .. }) if is_due => {
+                return Ok((
+                    replica_id,
+                    Break(Found::UnreadHeaders { range, search, may_be_new: true }),
+                ));
+            }
             Break(found) => return Ok((replica_id, Break(found))),
         };
 

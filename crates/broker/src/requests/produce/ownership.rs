@@ -100,12 +100,16 @@ impl Aliases {
     /// The id of another login that has gone past this stamp, since this one last wrote. That is either a
     /// stranger, or the producer itself, which has then given this batch's connection up.
     pub fn overtaker(self, (cluster, log): (&Cluster, &Log), stamp: Stamp) -> Option<ProducerId> {
-        let (own, secret) = (stamp.id, cluster.secret().filter(|_| log.has_families())?);
+        let own = stamp.id;
+        let secret = cluster.secret().filter(|_| own.has_family() || log.has_families())?;
         let family = if own.has_family() { own.family() } else { self.sent.of_any_user(secret) };
+        // The archive takes the oldest states first, so none there is later than one in memory.
+        let is_in_memory = log.producer(own).is_some();
+        let state = |id| if is_in_memory { log.producer(id).copied() } else { log.last_state(id) };
         let others = log.members_of(family).chain([self.sent]).filter(|&it| it != own);
-        let later = others.filter_map(|id| Some((id, log.producer(id)?))).filter(|(_, it)| {
+        let later = others.filter_map(|id| Some((id, state(id)?))).filter(|(_, it)| {
             (it.epoch > stamp.epoch || it.has_passed(stamp))
-                && it.latest_batch() > log.producer(own).and_then(|it| it.latest_batch())
+                && it.latest_batch() > state(own).and_then(|it| it.latest_batch())
         });
         later.max_by_key(|it| it.1.latest_batch()).map(|it| it.0)
     }

@@ -3,12 +3,13 @@
 
 use std::ops::Range;
 
-use hawser_model::{Instant, PartitionId, ProducerId, Sequence};
+use hawser_model::{Instant, PartitionId, Sequence};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::ErrorCode;
 
 use super::newcomers::Newcomers;
 use super::origin::Origin;
+use super::overtakers::Overtakers;
 use super::retriable_errors::{RetriableErrors, Writer};
 use super::searches::Searches;
 use super::state::{Attempt, Decision, Event, State};
@@ -22,9 +23,7 @@ pub struct Refusals {
     errors: RetriableErrors,
     pub newcomers: Newcomers,
     pub unfinished_searches: Searches,
-    /// For a producer, another login's state that has gone past it, and when a batch was first refused for that.
-    /// It is a stranger's if the producer comes back on a later connection.
-    pub overtakers: Generations<(ProducerId, Instant)>,
+    pub overtakers: Overtakers,
 }
 
 fn writer(origin: &Origin) -> Option<(Writer, Sequence)> {

@@ -28,6 +28,8 @@ pub enum Found {
     Original { base: Offset, log_append_time: Option<Timestamp> },
     /// Nothing can be said until this page of the archive has been read for this id.
     UnreadPage(u32, ProducerId),
+    /// Nor until the batch at this offset has been read, which is another login's.
+    UnreadBatch(Offset),
     /// The search needs the headers of this range. Unless the batch is known to have a used
     /// sequence, it `may_be_new`.
     UnreadHeaders { range: Range<Offset>, search: Box<RetrySearch>, may_be_new: bool },

@@ -73,6 +73,12 @@ impl Producers {
                 cx.sleep(place, PAGE_PAUSE);
                 return Ok(Stage::Paging(batch));
             }
+            Break(Found::UnreadBatch(base)) => {
+                self.refusals.hold_back_later_batches(origin, now);
+                let query = Query::Batches { max_bytes: 1, priority: Priority::Client };
+                cx.read(place, replica_id, base..base + 1, query);
+                return Ok(Stage::Identifying(batch, named.id));
+            }
             Break(Found::UnreadHeaders { range, search, may_be_new }) => {
                 // A final error for the batches behind it would cost the client an epoch.
                 if may_be_new {

@@ -1,16 +1,29 @@
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
 use hawser_access::Rights;
 use hawser_coordinator::transactions::Source;
 use hawser_model::metadata::{ClusterSecret, Record};
 use hawser_model::{Offset, ProducerEpoch, Sequence, Timestamp};
-use hawser_protocol::batch::Builder;
+use hawser_protocol::batch::{Batch, Builder};
 use hawser_protocol::kafka::TopicRef;
 use hawser_protocol::kafka::produce::{PartitionData, Request};
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_storage::Headers;
 
 use super::super::{Producers, Progress, Stage};
 use super::*;
 use crate::coordinators::Coordinators;
-use crate::fixtures::{SECOND, fsync, manager, shared, submit};
+use crate::fixtures::{OWN, SECOND, fsync, manager, partition, shared, submit, woken};
 use crate::requests::Context;
+use crate::waiter::Outcome;
+
+/// Two producer ids of one family. Only the user `namesake` has the second.
+static IDS: LazyLock<[ProducerId; 2]> = LazyLock::new(|| {
+    let (secret, mut seen) = (ClusterSecret::new([7; 16]), BTreeMap::new());
+    let mut ids = (1..).map(ProducerId::new);
+    ids.find_map(|id| Some([seen.insert(id.of_any_user(&secret), id)?, id])).unwrap()
+});
 
 /// A row at which all batches leave memory.
 const EVICTION: (&str, u16, u32, Option<u64>) = ("(eviction)", 0, 0, None);
@@ -18,8 +31,11 @@ const EVICTION: (&str, u16, u32, Option<u64>) = ("(eviction)", 0, 0, None);
 /// Each row has a user, an epoch, a sequence, and the offset that is due in answer. The records differ
 /// only for the thief. The feature level rises to 5 before the row `upgrade`. A user whose name ends in
 /// `?` has given its connection up, and left two copies of the batch on it. Others reconnect after a closure.
+///
+/// Returns how often the disk was asked for the headers of a search.
 #[track_caller]
-fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
+fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) -> usize {
+    let (mut stored, mut searches) = (Vec::<Batch>::new(), 0);
     let mut shared = shared();
     shared.view.cluster.apply(&Record::Secret(ClusterSecret::new([7; 16])));
     let (mut manager, mut producers) = (manager(&mut shared), Producers::default());
@@ -30,7 +46,11 @@ fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
         if row == upgrade {
             shared.view.cluster.apply(&Record::FeatureLevel(FAMILIES));
         }
+        let log = manager.replicas().leading(OWN, &partition()).unwrap().log;
+        let next = Offset::new(stored.len() as u64);
+        stored.extend(log.in_memory(next..log.end()).into_iter().flatten().cloned());
         if name == EVICTION.0 {
+            woken(&mut shared.out);
             let effects = submit(&mut shared, &mut manager);
             fsync(&mut shared, &mut manager, &effects);
             shared.view.config.settings.tail_bytes = 0;
@@ -43,7 +63,11 @@ fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
         let user = if name.is_empty() { &anonymous } else { &user };
         let value: &[u8] = if name == "thief" { b"forged" } else { b"scan" };
         let (epoch, sequence) = (ProducerEpoch::new(epoch), Some(Sequence::new(sequence)));
-        let batch = Builder::new().producer(Stamp { id: ProducerId::new(7), epoch, sequence });
+        let batch = Builder::new().producer(Stamp {
+            id: IDS[usize::from(name == "namesake")],
+            epoch,
+            sequence,
+        });
         let batch = batch.record(Timestamp::new(0), None, Some(value)).finish();
         let mut send = |is_reconnected: bool| {
             let (topic, batch) = (TopicRef::Name("scans".into()), Ok(batch.clone()));
@@ -53,11 +77,35 @@ fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
             let source = Source { connection: 1, opened_at, ..Source::default() };
             let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
             let connection = (source, Default::default(), Default::default());
-            producers.handle(cx, connection, (user, rights.as_ref().unwrap()), 9, request)
+            let mut progress =
+                producers.handle(cx, connection, (user, rights.as_ref().unwrap()), 9, request);
+            let end = Offset::new(stored.len() as u64);
+            while let Progress::Wait(request) = progress {
+                let outcome = match request.batches[0].1 {
+                    Stage::Identifying(..) => {
+                        Outcome::Read(Chunk { range: Offset::ZERO..end, batches: stored.clone() })
+                    }
+                    Stage::Searching(..) => {
+                        searches += 1;
+                        Outcome::ReadHeaders(Headers {
+                            headers: stored.iter().map(|it| it.header).collect(),
+                            end,
+                        })
+                    }
+                    _ => return Progress::Wait(request),
+                };
+                let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+                progress = producers.resume(cx, request, 0, outcome);
+            }
+            progress
         };
         let mut progress = send(reconnected.contains(&name));
         if matches!(progress, Progress::Respond(hawser_protocol::kafka::Response::HangUp)) {
             assert!(!reconnected.contains(&name), "a second closure in row {row}");
+            assert!(
+                rows.iter().all(|it| it.0 != "namesake"),
+                "a closure for a stranger in row {row}"
+            );
             reconnected.extend(waits.then_some(name));
             progress = send(waits);
         }
@@ -69,6 +117,7 @@ fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
         };
         assert_eq!(answer, due.map(Offset::new), "in row {row}");
     }
+    searches
 }
 
 #[test]
@@ -77,7 +126,7 @@ fn a_producer_from_before_logins_goes_on_and_cannot_be_fenced_by_another_user() 
     let answers = [(1, 1), (2, 3), (0, 0), (2, 3), (3, 4)];
     rows.extend(answers.map(|(sequence, offset)| ("truck", 0, sequence, Some(offset))));
     rows.push(("truck", 0, 5, None));
-    (0..=rows.len()).for_each(|upgrade| check(upgrade, &rows));
+    (0..=rows.len()).for_each(|upgrade| _ = check(upgrade, &rows));
 }
 
 #[test]
@@ -139,10 +188,13 @@ fn anothers_lead_in_sequences_costs_a_producer_only_one_connection() {
 }
 
 #[test]
-fn a_newcomer_waits_for_no_search_through_a_strangers_batches() {
-    let mut rows = Vec::from_iter((0..6).map(|it| ("thief", 0, it, Some(it.into()))));
-    rows.extend([EVICTION, ("truck", 0, 0, Some(6))]);
-    check(0, &rows);
+fn a_newcomer_waits_for_no_search_through_a_strangers_batches_and_for_one_through_a_thiefs() {
+    for (other, searches) in [("namesake", 0), ("thief", 1)] {
+        let mut rows = Vec::from_iter((0..6).map(|it| (other, 0, it, Some(it.into()))));
+        rows.extend([EVICTION, ("truck", 0, 0, Some(6)), (other, 0, 6, Some(7))]);
+        rows.extend([EVICTION, ("truck", 0, 1, Some(8))]);
+        assert_eq!(check(0, &rows), searches, "after a {other}");
+    }
 }
 
 #[test]
@@ -158,12 +210,10 @@ fn a_thiefs_new_epochs_cost_a_producer_no_further_connection() {
     check(0, &Vec::from_iter(writes.iter().zip(0..).map(|(it, at)| (it.0, it.1, it.2, Some(at)))));
 }
 
-// A known bug: journal/bugs/no-login-fences-another.md. It should wait for a search of the log.
 #[test]
-#[should_panic = "in row 7\n  left: Some(Offset(6))"]
 fn an_old_first_batch_is_not_appended_again_under_a_new_login() {
     let mut rows = Vec::from_iter((0..6).map(|it| ("blue", 0, it, Some(it.into()))));
-    rows.extend([EVICTION, ("green", 0, 0, None)]);
+    rows.extend([EVICTION, ("green", 0, 0, Some(0))]);
     check(0, &rows);
 }
 
