@@ -65,7 +65,7 @@ One table (`late/table.rs`) then takes, probes or refuses it. A probe holds back
 
 The first request of a connection that sent no ApiVersions is probed too. An overtaken change is refused if a pause or a cut has held it up.
 
-**One controller.** All brokers name the lowest broker that is up, so a client's changes of topics come on one connection. That alone cured librdkafka's deletions. Java is [told of the broker that it has asked](bugs/unreachable-broker-is-named-as-controller.md).
+**One controller.** All brokers name the same controller to a client, so its changes of topics come on one connection. That alone cured librdkafka's deletions. It was the lowest broker that was up, and is now [the one that the client has reached](bugs/unreachable-broker-is-named-as-controller.md).
 
 **A client's own changes at other brokers.** Five clients send configs to any broker, and three of them would show a refusal. A change is therefore only probed if the other came from the same user and client id at another broker,
 unless it deletes a topic, lowers its retention or changes its cleanup policy. Java and franz-go repeat unseen, so they are trusted only on a connection that was in use within 2 s.

@@ -194,7 +194,7 @@ impl Broker {
             Event::Request { id, request } => {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
             }
-            Event::Silent(it) => self.coordinators.late_mut().note_silence(it, env.view.now()),
+            Event::Silent(it) => self.coordinators.late_mut().note_silence(env, it),
             Event::Disconnected(connection) => {
                 self.requests.disconnect(env.out, connection);
                 self.replicas.withdraw_reads(env, connection);
@@ -262,8 +262,11 @@ impl Broker {
             }
             Message::Detour { to, .. } => env.out.send(to, message),
             Message::AccessVersion(_) | Message::AccessReport(_) => {}
-            Message::ClientChangedConfigs(client) => {
+            Message::CloseAhead(client) => {
                 self.requests.close_ahead(env.out, self.coordinators.late(), client)
+            }
+            Message::ClientClaim { client, is_held } => {
+                self.coordinators.late_mut().note_claim(from, (client, is_held), env.view.now());
             }
             Message::Ping => links::answer_ping(env, from),
             Message::Fenced(position) => self.links.learn_of_fencing(position),

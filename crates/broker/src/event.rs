@@ -57,6 +57,8 @@ pub enum Effect {
     },
     /// Closes a client's connection, if it is still open, once its requests have been answered.
     Close(ConnectionId),
+    /// The same, but so that the client's next write fails at once. Unsent responses are lost.
+    Reset(ConnectionId),
     /// Finds out whether a client still waits. It must get exactly one [`Event::Probed`](crate::Event::Probed).
     Probe {
         id: u64,

@@ -16,23 +16,27 @@
 //! A refusal closes the connection. A repeat on it would prove nothing, since both copies may be late.
 
 pub mod changes;
+mod controllers;
 pub mod ledger;
 pub mod table;
 pub mod writes;
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::hash::Hash;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_coordinator::Granted;
 use hawser_coordinator::transactions::Source;
 use hawser_model::metadata::Topic;
-use hawser_model::{Instant, Map, Recreation, Timestamp};
+use hawser_model::{Instant, Map, NodeId, Recreation, Timestamp, hash_of};
 use hawser_protocol::peer::control::AsOf;
 
 use self::ledger::Ledger;
 use self::table::{Action, Conflict, Proven};
 use self::writes::Barriers;
+use crate::env::Env;
 use crate::event::{ConnectionId, RequestId};
+use crate::generations::Generations;
 use crate::view::View;
 use crate::waiter::Sent;
 
@@ -52,6 +56,8 @@ pub struct Late {
     connections: Map<ConnectionId, Evidence>,
     ledger: Ledger,
     barriers: Barriers,
+    /// By client, the broker that takes its changes, and when that last said so.
+    claims: Generations<(Option<NodeId>, Instant), u64>,
 }
 
 /// What is known of when an open connection's requests were sent.
@@ -65,6 +71,8 @@ pub struct Evidence {
     is_greeted: bool,
     /// A hash of its user and client id, which its client's other connections share.
     client: Option<u64>,
+    /// A hash of that and its address. Many programs share a default client id, and may reach different brokers.
+    program: Option<u64>,
     /// When its last request came. Produce and Fetch do not count.
     heard_at: Instant,
     /// It has once gone without one for long enough that its client may have timed out.
@@ -140,8 +148,8 @@ impl Late {
         self.connections.get(&id)
     }
 
-    pub fn client_of(&self, id: ConnectionId) -> Option<u64> {
-        self.of(id)?.client
+    pub fn program_of(&self, id: ConnectionId) -> Option<u64> {
+        self.of(id)?.program
     }
 
     fn note(&mut self, id: ConnectionId, learn: impl FnOnce(&mut Evidence)) {
@@ -156,8 +164,9 @@ impl Late {
         self.note(id, |it| it.probed = Some(Moment::now(view)));
     }
 
-    pub fn note_silence(&mut self, id: ConnectionId, now: Instant) {
-        self.note(id, |it| it.silent_at = Some(now));
+    pub fn note_silence(&mut self, env: &mut Env, id: ConnectionId) {
+        self.note(id, |it| it.silent_at = Some(env.view.now()));
+        self.claim(env, id, false);
     }
 
     /// A request that has arrived belongs to this transaction.
@@ -171,9 +180,10 @@ impl Late {
         Source { follows: own.and_then(|it| it.transaction), ..source }
     }
 
-    pub fn note_request(&mut self, id: ConnectionId, client: impl Hash, now: Instant) {
+    pub fn note_request(&mut self, id: ConnectionId, from: (impl Hash, IpAddr), now: Instant) {
         self.note(id, |it| {
-            it.client.get_or_insert_with(|| hash(client));
+            it.client.get_or_insert_with(|| hash_of(&from.0));
+            it.program.get_or_insert_with(|| hash_of(from));
             it.has_idled |= now >= std::mem::replace(&mut it.heard_at, now) + LEAST_TIMEOUT;
             if it.silent_at.take().is_some_and(|at| now < at + RESENT_WITHIN) {
                 it.held_up_until = now + READ_WITHIN;
@@ -220,8 +230,4 @@ impl Late {
             at: (!(is_held_up || repeats && own.has_idled)).then(|| view.clock.outside()),
         }
     }
-}
-
-fn hash(value: impl Hash) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }

@@ -132,10 +132,12 @@ impl Requests {
             .for_each(|it| out.push(Effect::Close(it)));
     }
 
-    /// See [`hawser_protocol::peer::Message::ClientChangedConfigs`].
+    /// See [`hawser_protocol::peer::Message::CloseAhead`].
     pub fn close_ahead(&self, out: &mut Outbox, late: &Late, client: u64) {
-        let own = self.connections.of_admins().filter(|&it| late.client_of(it) == Some(client));
-        own.for_each(|it| out.push(Effect::Close(it)));
+        for it in self.connections.of_admins().filter(|it| late.program_of(it.id()) == Some(client))
+        {
+            out.push(if it.profile.needs_reset { Effect::Reset } else { Effect::Close }(it.id()));
+        }
     }
 
     /// While the broker's lease is in doubt, only the admin is served.
@@ -418,9 +420,7 @@ fn handle(
             offset_commit::in_transaction(cx, (source, profile), &rights, version, it)
                 .map(Waiting::OffsetCommit)
         }
-        EndTxn(it) => {
-            transactions::end(cx, (source, profile), &rights, version, it).map(Waiting::Transaction)
-        }
+        EndTxn(it) => transactions::end(cx, source, &rights, version, it).map(Waiting::Transaction),
         WriteTxnMarkers(it) => write_txn_markers::handle(cx, &rights, it).map(Waiting::Aborts),
         ListTransactions(it) => {
             listing::transactions(cx, rights, version, it).map(Waiting::Listing)

@@ -10,10 +10,10 @@
 //! Nothing here is stored. All subjects count as changed when a controller takes over.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::hash::Hash;
 
 use hawser_model::metadata::{AccessChange, Cluster};
-use hawser_model::{FeatureLevel, Nonce, PartitionId, TopicId, TopicSetting};
+use hawser_model::{FeatureLevel, Nonce, PartitionId, TopicId, TopicSetting, hash_of};
 use hawser_protocol::peer::admin::{ConfigChange, Edit, Operation, Reply, Request};
 use hawser_protocol::peer::control::{AsOf, AskId};
 
@@ -81,11 +81,11 @@ impl Overtaking {
         if self.changes.len() > MOST_SUBJECTS {
             *self = Self::after(index);
         }
-        let contents = hash(hawser_format::encode(request, FeatureLevel::NEWEST));
+        let contents = hash_of(hawser_format::encode(request, FeatureLevel::NEWEST));
         let AsOf { index: since, connection, client } =
             as_of.unwrap_or(AsOf { index: u64::MAX, ..AsOf::default() });
         let Subjects(subjects) = Subjects::of(cluster, request);
-        let author = connection.map(|it| hash((id.boot, it)));
+        let author = connection.map(|it| hash_of((id.boot, it)));
         let change = Change { index, contents, author, serial: id.serial, broker: id.boot, client };
         // The instances of a service often all ask for the same at once. That undoes nothing, except
         // where the effect depends on the moment.
@@ -145,16 +145,19 @@ impl Subjects {
                 for (name, it) in topics.iter().filter_map(|it| Some((name(it.topic)?, it))) {
                     all.add(Changes, ("topic", name));
                     all.add(Follows, ("deletion", name));
-                    all.add_configs(hash(it.topic), it.replace_all, &it.edits);
+                    all.add_configs(hash_of(it.topic), it.replace_all, &it.edits);
                     for key in ["retention.ms", "retention.bytes", "cleanup.policy"] {
                         let Some(shortens) = shortens(cluster, it, key) else { continue };
-                        all.add(if shortens { Destroys } else { Changes }, (hash(it.topic), key));
+                        all.add(
+                            if shortens { Destroys } else { Changes },
+                            (hash_of(it.topic), key),
+                        );
                     }
                 }
             }
             Request::AlterSettings { changes, .. } => {
                 for it in changes {
-                    all.add_configs(hash(("settings", &it.group)), it.replace_all, &it.edits);
+                    all.add_configs(hash_of(("settings", &it.group)), it.replace_all, &it.edits);
                 }
             }
             Request::ChangeAccess(lists) => {
@@ -197,7 +200,7 @@ impl Subjects {
     }
 
     fn add(&mut self, usage: Use, subject: impl Hash) {
-        self.0.push((hash(subject), usage));
+        self.0.push((hash_of(subject), usage));
     }
 
     fn add_configs(&mut self, of: Subject, replaces_all: bool, edits: &[(String, Edit)]) {
@@ -224,8 +227,8 @@ fn shortens(cluster: &Cluster, change: &ConfigChange, key: &str) -> Option<bool>
 
 fn of_access(change: &AccessChange) -> Subject {
     match change {
-        AccessChange::AddAcl(acl) | AccessChange::RemoveAcl(acl) => hash(format!("{acl:?}")),
-        AccessChange::Credential { user, .. } => hash(("user", user)),
+        AccessChange::AddAcl(acl) | AccessChange::RemoveAcl(acl) => hash_of(format!("{acl:?}")),
+        AccessChange::Credential { user, .. } => hash_of(("user", user)),
     }
 }
 
@@ -242,10 +245,6 @@ fn partition_of(operation: &Operation) -> Option<PartitionId> {
         | DecideTransaction { partition, .. } => Some(partition),
         _ => None,
     }
-}
-
-fn hash(value: impl Hash) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }
 
 #[cfg(test)]

@@ -42,6 +42,12 @@ pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 /// The set that goes with [`Map`].
 pub type Set<T> = rustc_hash::FxHashSet<T>;
 
+/// Equal in all processes of one build, and not keyed. It is never stored.
+pub fn hash_of(value: impl std::hash::Hash) -> u64 {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
+
 /// Declares an integer with a meaning of its own, so that swapped arguments fail to compile.
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($(#[$field:meta])* $inner:ty), $format:literal) => {

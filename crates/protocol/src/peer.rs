@@ -55,9 +55,14 @@ pub enum Message {
     /// The version of the sender's users and ACLs. It answers a report of an earlier one.
     AccessVersion(control::AccessClaim),
     AccessReport(Box<control::AccessReport>),
-    /// The client with this hash has changed a topic's configs. Its older connections that serve only
-    /// administration are to be closed, since its next such change would look late there.
-    ClientChangedConfigs(u64),
+    /// The client with this hash has changed configs, or been refused a change. Its connections that serve only
+    /// administration are to be closed, since its next change would look late there.
+    CloseAhead(u64),
+    /// Whether the sender takes the changes of the client with this hash, and so is to be named as its controller.
+    ClientClaim {
+        client: u64,
+        is_held: bool,
+    },
 }
 
 /// A class of traffic. Each has its own connection, so that none queues behind another.
@@ -78,9 +83,8 @@ impl Message {
                 Channel::Live
             }
             Self::Ping | Self::Pong | Self::Fenced(_) | Self::Detour { .. } => Channel::Live,
-            Self::AccessVersion(_) | Self::AccessReport(_) | Self::ClientChangedConfigs(_) => {
-                Channel::Live
-            }
+            Self::AccessVersion(_) | Self::AccessReport(_) => Channel::Live,
+            Self::CloseAhead(_) | Self::ClientClaim { .. } => Channel::Live,
             Self::RangeRequest(_) | Self::RangeReply(_) | Self::RangeDelayed(_) => Channel::Bulk,
         }
     }
@@ -110,7 +114,8 @@ hawser_format::schema! {
         25 RangeDelayed(request: backfill::RangeRequest),
         29 Detour { 0 from: NodeId, 1 to: NodeId, 2 message: Box<transaction::Message> },
         30 Fenced(position: Position),
-        80 ClientChangedConfigs(client: u64) [since 6],
+        80 CloseAhead(client: u64) [since 6],
+        81 ClientClaim { 0 client: u64, 1 is_held: bool } [since 6],
     }
     enum Channel { 0 Control, 1 Live, 2 Bulk }
 }

@@ -14,10 +14,10 @@ use std::hash::Hash;
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::{Commit, Committer, Position};
 use hawser_coordinator::transactions::Source;
-use hawser_model::{Instant, PartitionId};
+use hawser_model::{Instant, PartitionId, hash_of};
 
 use super::table::Conflict;
-use super::{Evidence, Late, hash};
+use super::{Evidence, Late};
 use crate::event::ConnectionId;
 use crate::generations::Generations;
 use crate::view::View;
@@ -59,12 +59,12 @@ struct Change {
 
 impl Ledger {
     fn last(&self, subject: Subject) -> Option<Change> {
-        self.0.peek(hash(subject)).map(|it| it.last)
+        self.0.peek(hash_of(subject)).map(|it| it.last)
     }
 
     fn note(&mut self, subject: Subject, last: Change) {
         let new = Changes { last, before: None, last_rewind: None };
-        let it = self.0.renew(hash(subject), new, last.at);
+        let it = self.0.renew(hash_of(subject), new, last.at);
         let before = if it.last.connection == last.connection { it.before } else { Some(it.last) };
         *it = Changes {
             last,
@@ -75,7 +75,8 @@ impl Ledger {
 
     /// The latest changes that other connections have made since this one was opened.
     fn rivals(&self, subject: Subject, own: &Evidence) -> impl Iterator<Item = Change> {
-        let known = self.0.peek(hash(subject)).map(|it| [Some(it.last), it.before, it.last_rewind]);
+        let known =
+            self.0.peek(hash_of(subject)).map(|it| [Some(it.last), it.before, it.last_rewind]);
         let changes = known.into_iter().flatten().flatten();
         changes.filter(|it| it.connection != own.id && it.at >= own.opened.at)
     }
@@ -83,7 +84,7 @@ impl Ledger {
 
 /// Equal for the commits of one program. Only one that has read the records knows their leader epoch.
 fn author(own: &Evidence, commit: &Commit) -> u64 {
-    hash((own.client, matches!(commit.by, Committer::Client { .. }), has_read(commit)))
+    hash_of((own.client, matches!(commit.by, Committer::Client { .. }), has_read(commit)))
 }
 
 fn has_read(commit: &Commit) -> bool {

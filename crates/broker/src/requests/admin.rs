@@ -133,8 +133,8 @@ impl Forwarded {
 
     fn run(mut self: Box<Self>, cx: &mut Context) -> Progress<Box<Self>> {
         let Some(response) = self.try_complete(cx) else { return Progress::Wait(self) };
+        self.close_ahead(cx);
         if !self.exchange.may_be_late {
-            self.close_ahead(cx);
             return Progress::Respond(response);
         }
         cx.out().push(Effect::Close(self.connection));
@@ -145,15 +145,20 @@ impl Forwarded {
         })
     }
 
-    /// aiokafka sends each change of configs to any broker. The answer waits until the others have closed its connections.
+    /// Most clients send a change of configs, or the repeat of a refused change, to any broker. The answer waits
+    /// until the others have closed the client's connections, on each of which it would be refused.
     fn close_ahead(&self, cx: &mut Context) {
-        let (view, has_changed) = (cx.view, self.exchange.is_audited);
-        if let (RequestBody::AlterConfigs(_), Some(client)) = (&self.body, self.sent.as_of.client)
-            && (self.profile.is_closed_ahead && has_changed)
+        use RequestBody::{AlterConfigs, IncrementalAlterConfigs};
+        let (view, &Exchange { is_audited, may_be_late, .. }) = (cx.view, &self.exchange);
+        let has_changed_configs =
+            is_audited && matches!(self.body, AlterConfigs(_) | IncrementalAlterConfigs(_));
+        if self.profile.is_closed_ahead
+            && (has_changed_configs || may_be_late)
             && view.cluster.feature_level() >= CLOSES_AHEAD_FROM
+            && let Some(client) = cx.late().program_of(self.connection)
         {
             for other in view.cluster.brokers().filter(|it| it.is_up() && it.id != view.config.id) {
-                cx.out().send(other.id, Message::ClientChangedConfigs(client));
+                cx.out().send(other.id, Message::CloseAhead(client));
                 cx.await_pong(other.id);
             }
         }

@@ -88,6 +88,7 @@ impl Connections {
             software.note(greeting);
             *profile = software.profile(ApiKey::ApiVersions, greeting.request_version);
             source.abort_awaits_add = profile.abort_awaits_add;
+            source.renews_epoch = profile.renews_epoch_after_abort;
         }
     }
 
@@ -95,11 +96,8 @@ impl Connections {
         self.open.iter().filter(move |(_, it)| is_wanted(it.profile)).map(|(id, _)| *id)
     }
 
-    pub fn of_admins(&self) -> impl Iterator<Item = ConnectionId> {
-        self.open
-            .values()
-            .filter(|it| it.profile.is_closed_ahead && !it.has_data)
-            .map(Connection::id)
+    pub fn of_admins(&self) -> impl Iterator<Item = &Connection> {
+        self.open.values().filter(|it| it.profile.is_closed_ahead && !it.has_data)
     }
 
     pub fn prefetch(&self, id: ConnectionId) {

@@ -338,6 +338,10 @@ impl Context<'_> {
         self.coordinators.late_mut()
     }
 
+    pub fn claim_client(&mut self, connection: ConnectionId) {
+        self.coordinators.late_mut().claim(&mut self.env, connection, true);
+    }
+
     /// The log of the coordinator of a group id or a transactional id, if this broker leads it.
     pub fn coordinating<M: Coordinator>(&self, key: &str) -> Option<Leading<'_>> {
         let log = coordinators::coordinating_partition::<M>(self.view, key).ok()?;

@@ -26,7 +26,7 @@ pub fn judge(
     let (connection, now) = (id.connection, cx.view.now());
     if !matches!(body, Produce(_) | Fetch(_)) {
         let client = (header.client_id.as_deref(), &sender.user.name);
-        cx.late_mut().note_request(connection, client, now);
+        cx.late_mut().note_request(connection, (client, sender.client), now);
     }
     let may = |operation, group: &str| rights.check(operation, Resource::Group(group)).is_ok();
     let own = || cx.late().of(connection).expect("the connection is open");
@@ -79,7 +79,10 @@ pub fn judge(
         | CreateAcls(_)
         | DeleteAcls(_)
         | AlterUserScramCredentials(_)
-        | AlterClientQuotas(_) => Conflict::None,
+        | AlterClientQuotas(_) => {
+            cx.claim_client(connection);
+            Conflict::None
+        }
         _ => return Action::Take,
     };
     cx.late().decide(cx.view, id, true, conflict)

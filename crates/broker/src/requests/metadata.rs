@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use hawser_access::Operation::{Create, Describe};
 use hawser_access::{Resource, Rights};
+use hawser_model::NodeId;
 use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::client::CLIENT_ID;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
@@ -69,6 +70,7 @@ pub struct AwaitingTopics {
     extras: Extras,
     listener: ListenerId,
     lists_departed: bool,
+    controller: NodeId,
     partitions: usize,
 }
 
@@ -104,11 +106,15 @@ impl Responder {
         };
         let (question, denied) = remove_denied(view, &rights, question, may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
-        let mut audience = self.departed.audience(view, listener, asking.is_told_of_departed);
         // That is how Hawser's own programs learn which broker they have reached.
-        if header.client_id.as_deref() == Some(CLIENT_ID) || sender.profile.keeps_its_controller {
-            audience.controller = view.config.id;
-        }
+        let names_itself =
+            header.client_id.as_deref() == Some(CLIENT_ID) || sender.profile.keeps_its_controller;
+        let controller =
+            if names_itself { view.config.id } else { cx.late().controller_for(view, sender.id()) };
+        let audience = self
+            .departed
+            .audience(view, listener, asking.is_told_of_departed)
+            .led_by(view, controller);
         let extras = Extras {
             rights,
             denied,
@@ -116,7 +122,7 @@ impl Responder {
             cluster_operations: request.include_cluster_authorized_operations,
         };
         if !names.is_empty() {
-            self.create(cx, question, names, extras, sender).map(Awaiting::Creation)
+            self.create(cx, question, names, extras, (sender, controller)).map(Awaiting::Creation)
         } else {
             let key = (version, question, audience);
             let mut extras = Some(extras).filter(|it| !it.are_none());
@@ -138,7 +144,7 @@ impl Responder {
         question: Question,
         names: Vec<String>,
         extras: Extras,
-        sender: &Connection,
+        (sender, controller): (&Connection, NodeId),
     ) -> Progress<AwaitingTopics> {
         let (listener, lists_departed) = (sender.listener, sender.profile.lists_departed_brokers);
         let topics = names.iter().map(|name| NewTopic {
@@ -153,8 +159,15 @@ impl Responder {
         let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
         let partitions = existing.map(|topic| topic.partitions.len()).sum();
         self.awaited_partitions += partitions;
-        let awaiting =
-            AwaitingTopics { question, names, extras, listener, lists_departed, partitions };
+        let awaiting = AwaitingTopics {
+            question,
+            names,
+            extras,
+            listener,
+            lists_departed,
+            controller,
+            partitions,
+        };
         cx.complete(awaiting, |it| self.after_creation(cx.view, it, None))
     }
 
@@ -195,7 +208,10 @@ impl Responder {
             let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
             (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
-        let audience = self.departed.audience(view, request.listener, request.lists_departed);
+        let audience = self
+            .departed
+            .audience(view, request.listener, request.lists_departed)
+            .led_by(view, request.controller);
         request.extras.add_to(describe(
             view,
             &request.question,

@@ -1,7 +1,6 @@
 //! OffsetCommit and TxnOffsetCommit. An invalid offset is refused by itself, and the rest of a
 //! request's offsets are stored atomically.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use hawser_access::Operation::{Read, Write};
@@ -9,7 +8,7 @@ use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::{Commit, Committed, Committer};
 use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
-use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity};
+use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, hash_of};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
@@ -266,16 +265,13 @@ pub fn in_transaction(
 }
 
 fn digest_of(request: &TxnOffsetCommitRequest) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    request.group_id.as_str().hash(&mut hasher);
-    for topic in &request.topics {
-        for it in &topic.partitions {
-            (topic.name.as_str(), topic.topic_id, it.partition_index, it.committed_offset)
-                .hash(&mut hasher);
-            (it.committed_leader_epoch, it.committed_metadata.as_deref()).hash(&mut hasher);
-        }
-    }
-    hasher.finish()
+    let rows = request.topics.iter().flat_map(|topic| {
+        topic.partitions.iter().map(|it| {
+            let offset = (it.committed_offset, it.committed_leader_epoch, &it.committed_metadata);
+            (&topic.name, topic.topic_id, it.partition_index, offset)
+        })
+    });
+    hash_of((&request.group_id, Vec::from_iter(rows)))
 }
 
 impl OffsetCommit {

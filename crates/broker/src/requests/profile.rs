@@ -70,9 +70,11 @@ pub struct Profile {
     pub repeats_after_error: bool,
     /// Its client repeats a refused change unseen, so it needs no benefit of the doubt.
     pub repeats_unseen: bool,
-    /// It notices a closure while it is idle, and shows a refusal. So a connection on which its next change would
-    /// be refused is closed beforehand.
+    /// It reconnects unseen after a closure while it is idle. So a connection on which its next change would be
+    /// refused is closed beforehand.
     pub is_closed_ahead: bool,
+    /// That must be a reset, since franz-go does not read while it is idle.
+    pub needs_reset: bool,
     /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
     /// while its producer is read from the archive, and is not refused for a re-created topic.
     pub writes_one_at_a_time: bool,
@@ -102,6 +104,8 @@ impl Software {
 
     pub fn profile(self, key: ApiKey, version: i16) -> Profile {
         let is_commit = key == ApiKey::OffsetCommit;
+        // For those that send configs to any broker. Their commits go to one.
+        let is_closed_ahead = !is_commit;
         let is_purge = key == ApiKey::DeleteRecords;
         let none = Profile { repeats_after_error: is_commit, ..Profile::default() };
         match self.0 {
@@ -137,10 +141,18 @@ impl Software {
             Library::KafkaPython3 => Profile {
                 makes_transaction_errors_fatal: true,
                 repeats_after_error: key == ApiKey::DeleteTopics,
+                is_closed_ahead,
                 ..none
             },
-            Library::Java => Profile { repeats_unseen: true, keeps_its_controller: true, ..none },
-            Library::FranzGo => Profile { repeats_unseen: true, ..none },
+            Library::Java => Profile {
+                repeats_unseen: true,
+                keeps_its_controller: true,
+                is_closed_ahead,
+                ..none
+            },
+            Library::FranzGo => {
+                Profile { repeats_unseen: true, is_closed_ahead, needs_reset: true, ..none }
+            }
             Library::Sarama => {
                 let is_deletion =
                     [ApiKey::DeleteGroups, ApiKey::OffsetDelete, ApiKey::DeleteTopics];

@@ -161,7 +161,7 @@ pub fn add_offsets(
 /// written afterwards.
 pub fn end(
     cx: &mut Context,
-    (source, profile): (Source, Profile),
+    source: Source,
     rights: &Rights,
     version: i16,
     request: EndTxnRequest,
@@ -177,7 +177,7 @@ pub fn end(
         cx.late_mut().note_abort(producer.id, source);
     }
     producer.into_iter().for_each(|it| cx.reminders().note_end(it.id));
-    let renews = is_v1_abort && profile.renews_epoch_after_abort;
+    let renews = is_v1_abort && source.renews_epoch;
     Transaction::new(source, version, Asked::End { renews }).call(
         cx,
         None,

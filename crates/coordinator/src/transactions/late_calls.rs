@@ -38,6 +38,8 @@ pub struct Source {
     pub opened_after: Timestamp,
     /// Whether its client aborts without waiting for the answer to its AddPartitionsToTxn.
     pub abort_awaits_add: bool,
+    /// Whether its client takes a new epoch after each abort.
+    pub renews_epoch: bool,
     /// Whether a probe has just shown that its client still waits.
     pub is_probed: bool,
     /// The last transaction of which the connection is known to have carried a request.

@@ -179,10 +179,18 @@ impl Transaction {
         if let Some(source) = source {
             self.late_calls.admit(&mut self.state, call, source, context.now)?;
         }
-        // The call that would have opened the aborted transaction has come, and was refused.
         if let Call::End { producer, outcome: Outcome::Abort, protocol: Protocol::V1 } = *call
-            && (producer, Some(Outcome::Commit)) == (self.state.producer, self.state.outcome())
-            && self.late_calls.has_begun()
+            && match self.state.outcome() {
+                // The call that would have opened the aborted transaction has come, and was refused.
+                Some(Outcome::Commit) => {
+                    producer == self.state.producer && self.late_calls.has_begun()
+                }
+                // It has timed out, and nobody has replaced the producer, which will claim the new epoch.
+                Some(Outcome::Abort) => {
+                    Some(producer) == self.state.former && source.is_some_and(|it| it.renews_epoch)
+                }
+                None => false,
+            }
         {
             return Ok(Verdict::Unchanged);
         }

@@ -78,6 +78,13 @@ impl Outbox {
         }
     }
 
+    pub fn reset(&self, connection: ConnectionId) {
+        if let Some(pipeline) = self.clients.pipelines.read().get(&connection) {
+            pipeline.presence.reset_at_closure();
+            pipeline.hang_up_when_empty();
+        }
+    }
+
     pub fn probe(&self, id: u64, request: RequestId, proof: Proof) {
         let pipeline = self.clients.pipelines.read().get(&request.connection).cloned();
         let events = self.clients.events.clone();

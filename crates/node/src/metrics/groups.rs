@@ -5,8 +5,8 @@
 //! most series are left out once the text would grow too large.
 
 use std::fmt;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use hawser_model::hash_of;
 use hawser_protocol::peer::status_query::{GroupLag, TopicLag};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
@@ -46,7 +46,7 @@ fn label(id: &str) -> String {
     if id.len() <= MOST_ID_BYTES {
         return escape(id);
     }
-    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(id);
+    let hash = hash_of(id);
     format!("{}...{hash:016x}", escape(&id[..id.floor_char_boundary(MOST_ID_BYTES)]))
 }
 

@@ -129,6 +129,10 @@ impl Presence {
         self.keep_alive(&KEEPALIVE);
     }
 
+    pub fn reset_at_closure(&self) {
+        self.0.upgrade().map(Socket).into_iter().for_each(Socket::reset);
+    }
+
     fn keep_alive(&self, settings: &TcpKeepalive) {
         if let Some(socket) = self.0.upgrade()
             && let Some(stream) = &socket.lock().stream

@@ -39,7 +39,7 @@ plays! {
     confluent_kafka(ConfluentKafka): aborts_without_a_flush_in_a_re_created_topic, rewinds_its_own_reader;
     franz_go(FranzGo): ;
     sarama(Sarama): purges_after_idle_spells, deletes_a_group_after_idle_spells;
-    kafka_python(KafkaPython): ;
+    kafka_python(KafkaPython): lowers_and_restores_a_retention;
     kafkajs(KafkaJs): purges_after_idle_spells;
     aiokafka(Aiokafka): lowers_and_restores_a_retention;
 }
@@ -118,7 +118,7 @@ fn deletes_a_group_after_idle_spells(client: Client) -> Result<()> {
     cluster.finish()
 }
 
-/// aiokafka sends each change to any broker.
+/// Each change goes to any broker.
 fn lowers_and_restores_a_retention(client: Client) -> Result<()> {
     let cluster = Subject::start(3)?;
     cluster.admin().create_topic(TOPIC, 1)?;

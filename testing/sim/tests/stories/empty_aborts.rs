@@ -3,7 +3,8 @@
 
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{
-    ConcurrentTransactions, InvalidProducerIdMapping, InvalidTxnState,
+    ConcurrentTransactions, InvalidProducerEpoch, InvalidProducerIdMapping, InvalidTxnState,
+    ProducerFenced,
 };
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::story::Connection;
@@ -138,6 +139,28 @@ fn a_late_add_at_an_interim_coordinator_excuses_no_abort_of_what_was_committed_s
 
     lead_elsewhere(&mut sim, truck.log, |_| {});
     assert_eq!(abort_after_add_on(&mut sim, &interim, &truck), Err(InvalidTxnState));
+}
+
+/// Its abort waits that long if a batch is refused while it is under way.
+#[test]
+fn librdkafka_may_abort_a_transaction_that_has_timed_out_unless_another_has_replaced_it() {
+    let (mut sim, mut truck) = under_way();
+    sim.run_for(seconds(30));
+    let control = connect_librdkafka(&mut sim, truck.log);
+    let mut renewal = Truck::init_request(truck.name);
+    renewal.producer_id = truck.identity.id.to_wire().into();
+    renewal.producer_epoch = truck.identity.epoch.to_wire();
+
+    assert_eq!(end_on(&mut sim, &control, &truck, Commit), Err(InvalidProducerEpoch));
+    assert_eq!(truck.end(&mut sim, Abort), Err(ProducerFenced), "others would keep their epoch");
+    let control = connect_librdkafka(&mut sim, truck.log);
+    assert_eq!(end_on(&mut sim, &control, &truck, Abort), Err(InvalidProducerIdMapping));
+    assert_eq!(sim.request_on(&control, &renewal, 4).unwrap().error_code, 0);
+
+    let successor = Truck::new(&mut sim, truck.name, Protocol::V1, truck.scans);
+    successor.begin(&mut sim);
+    sim.run_for(seconds(30));
+    assert_eq!(end_on(&mut sim, &control, &truck, Abort), Err(InvalidProducerEpoch));
 }
 
 // A known bug: journal/bugs/empty-abort-kills-librdkafka.md

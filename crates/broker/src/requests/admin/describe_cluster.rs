@@ -6,7 +6,6 @@ use hawser_protocol::kafka::messages::describe_cluster_response::DescribeCluster
 use hawser_protocol::kafka::messages::{DescribeClusterRequest, DescribeClusterResponse};
 
 use crate::config::ListenerId;
-use crate::requests::metadata::describe::controller;
 use crate::requests::wire::{broker_id, text};
 use crate::view::View;
 
@@ -22,7 +21,7 @@ pub fn handle(
     let response = DescribeClusterResponse::default()
         .with_cluster_authorized_operations(rights.operations(is_wanted, Resource::Cluster))
         .with_cluster_id(text(&view.config.cluster))
-        .with_controller_id(broker_id(controller(view, listener)));
+        .with_controller_id(broker_id(view.config.id));
     if request.endpoint_type != BROKER_ENDPOINTS {
         return response
             .with_error_code(ErrorCode::MismatchedEndpointType.code())

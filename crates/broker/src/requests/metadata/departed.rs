@@ -15,7 +15,7 @@ use std::time::Duration;
 use hawser_model::metadata::Broker;
 use hawser_model::{Instant, NodeId};
 
-use super::describe::{Audience, Listed, controller};
+use super::describe::{Audience, Listed};
 use crate::config::ListenerId;
 use crate::view::View;
 
@@ -44,7 +44,7 @@ impl Departed {
         let recent =
             self.0.values().filter(|(_, since)| is_told && view.now() - *since < LISTED_FOR);
         let departed = recent.filter_map(|(dead, _)| Listed::of(view, dead, listener)).collect();
-        Audience { listener, departed, controller: controller(view, listener) }
+        Audience { listener, departed, controller: view.config.id }
     }
 }
 

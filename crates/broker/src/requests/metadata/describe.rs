@@ -12,7 +12,7 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
 use crate::config::ListenerId;
 use crate::requests::wire::{broker_id, broker_ids, text};
-use crate::view::{Standing, View};
+use crate::view::View;
 
 /// The topics that a Metadata request asks for. `None` means all topics.
 pub type Question = Option<BTreeSet<TopicRef>>;
@@ -24,6 +24,15 @@ pub struct Audience {
     /// The brokers that are listed although they are down.
     pub departed: Vec<Listed>,
     pub controller: NodeId,
+}
+
+impl Audience {
+    /// Names that broker as the controller, if the answer lists it.
+    pub fn led_by(self, view: &View, controller: NodeId) -> Self {
+        let listed = view.cluster.broker(controller).filter(|it| it.is_up());
+        let listed = listed.and_then(|it| view.config.address_of(it, self.listener));
+        if listed.is_some() { Self { controller, ..self } } else { self }
+    }
 }
 
 /// What a Metadata response says of a broker.
@@ -77,14 +86,6 @@ pub fn describe_brokers(
             .with_port(it.address.port.into())
             .with_rack(it.rack.as_ref().map(text))
     })
-}
-
-/// Any broker forwards admin requests to the controller. All name the same, so that a client's changes come
-/// on one connection, and keep their order. One that is out of touch names itself, which the client can reach.
-pub fn controller(view: &View, listener: ListenerId) -> NodeId {
-    let mut up =
-        view.cluster.brokers().filter(|it| it.is_up() && view.standing == Standing::InTouch);
-    up.find(|it| view.config.address_of(it, listener).is_some()).map_or(view.config.id, |it| it.id)
 }
 
 pub fn without_topics(

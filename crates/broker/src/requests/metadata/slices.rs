@@ -130,11 +130,10 @@ impl Slices {
         let mut answer = self.0.pop_front().expect("a request runs the slices of the first answer");
         let mut draft = answer.draft.take().unwrap_or_else(|| {
             // A broker may have died while the answer waited for its turn.
-            answer.key.2 = departed.audience(
-                cx.view,
-                answer.key.2.listener,
-                answer.asking.is_told_of_departed,
-            );
+            let (audience, is_told) = (&mut answer.key.2, answer.asking.is_told_of_departed);
+            *audience = departed
+                .audience(cx.view, audience.listener, is_told)
+                .led_by(cx.view, audience.controller);
             Draft::new(cx.view, &answer.key)
         });
         draft.add_slice(cx.view, &answer);

@@ -15,10 +15,9 @@
 //! is out of order, for as long as that error would have been remembered.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
-use hawser_model::{Instant, Map, ProducerId, Sequence};
+use hawser_model::{Instant, Map, ProducerId, Sequence, hash_of};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
 use crate::event::ConnectionId;
@@ -66,7 +65,7 @@ impl Writer {
         index: i32,
         producer: ProducerId,
     ) -> Self {
-        let topic = BuildHasherDefault::<DefaultHasher>::default().hash_one(topic);
+        let topic = hash_of(topic);
         Self { connection, topic, index, producer }
     }
 }

@@ -113,10 +113,37 @@ fn aiokafkas_other_idle_connections_are_closed_before_its_change_of_configs_is_a
     );
 }
 
+/// Each would go through all its old connections, and franz-go waits twice as long at each.
+#[test]
+fn a_change_of_configs_or_a_refusal_closes_the_other_connections_of_a_client_that_reconnects_unseen()
+ {
+    for software in ["kgo", "apache-kafka-java", "kafka-python", "sarama"] {
+        for is_refused in [false, true] {
+            let (mut sim, scans, _) = three_replicas();
+            let pool = [A, B, C].map(|it| sim.open_as(it, software));
+            if is_refused {
+                let rival = sim.open_with_id(A, "another", 2);
+                set(&mut sim, &rival, scans, WEEK).unwrap();
+            }
+
+            assert_eq!(set(&mut sim, &pool[0], scans, BRIEF).is_err(), is_refused);
+
+            let is_open = [1, 2].map(|it| sim.is_open(&pool[it]));
+            assert_eq!(is_open, [software == "sarama"; 2], "{software}, refused: {is_refused}");
+        }
+    }
+}
+
+/// Neither is closed ahead, which would spare a late request its judgement.
+fn two_of_aiokafka(sim: &mut Sim) -> [Connection; 2] {
+    sim.lose(|it| matches!(it.message, Some(Message::CloseAhead(_))));
+    [A, B].map(|it| sim.open_with_id(it, "aiokafka", 0))
+}
+
 #[test]
 fn a_retention_that_was_given_up_a_moment_ago_is_not_lowered_behind_its_repeat_and_a_restore() {
     let (mut sim, scans, _) = three_replicas();
-    let [delayed, other] = [A, B].map(|it| sim.open_with_id(it, "aiokafka", 0));
+    let [delayed, other] = two_of_aiokafka(&mut sim);
     [BRIEF, WEEK].into_iter().for_each(|it| set(&mut sim, &other, scans, it).unwrap());
 
     assert!(set(&mut sim, &delayed, scans, BRIEF).is_err());
@@ -139,7 +166,7 @@ fn a_request_that_was_held_back_with_it_does_not_make_a_late_retention_look_time
 fn a_retention_that_was_given_up_without_a_timeout_is_not_lowered_after_it_was_restored() {
     let (mut sim, scans, _) = three_replicas();
     configure(&mut sim, A, scans, WEEK.0, WEEK.1);
-    let [delayed, other] = [A, B].map(|it| sim.open_with_id(it, "aiokafka", 0));
+    let [delayed, other] = two_of_aiokafka(&mut sim);
     set(&mut sim, &other, scans, WEEK).unwrap();
 
     assert!(set(&mut sim, &delayed, scans, BRIEF).is_err());
@@ -223,19 +250,60 @@ fn aiokafka_gets_no_answer_to_a_deletion_that_is_refused() {
     assert_eq!(codes, [Err(ErrorCode::NetworkException), Ok(0)]);
 }
 
-#[test]
-fn all_brokers_name_one_controller_that_is_up() {
-    let mut sim = Sim::with_brokers(3);
-    let named = |sim: &mut Sim, node| {
-        let admin = sim.open_with_id(node, "rdkafka", 2);
-        *sim.request_on(&admin, &MetadataRequest::default(), 9).unwrap().controller_id
-    };
-    assert_eq!([A, B, C].map(|it| named(&mut sim, it)), [A.get() as i32; 3]);
+fn controller_on(sim: &mut Sim, on: &Connection) -> NodeId {
+    NodeId::new(*sim.request_on(on, &MetadataRequest::default(), 9).unwrap().controller_id as u32)
+}
 
-    sim.kill(A, Crash);
+/// A client with a connection to each broker, which has made a change through `C`.
+fn claimed_client() -> (Sim, [Connection; 3]) {
+    let mut sim = Sim::with_brokers(3);
+    let own = [A, B, C].map(|it| sim.open_with_id(it, "rdkafka", 2));
+    assert_eq!(own.each_ref().map(|it| controller_on(&mut sim, it)), [A, B, C]);
+    change_on(&mut sim, &own[2]);
+    (sim, own)
+}
+
+fn change_on(sim: &mut Sim, on: &Connection) {
+    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![TopicName("none".into())]);
+    sim.request_on(on, &deletion, 3).unwrap();
+    sim.run_for(millis(10));
+}
+
+#[test]
+fn all_brokers_name_the_one_that_takes_a_clients_changes_while_it_is_up() {
+    let (mut sim, own) = claimed_client();
+    sim.run_for(seconds(100));
+    assert_eq!(own.each_ref().map(|it| controller_on(&mut sim, it)), [C; 3]);
+    let empty = AlterConfigsRequest::default();
+    sim.request_on(&own[0], &empty, 1).unwrap();
+    assert_eq!(own.each_ref().map(|it| controller_on(&mut sim, it)), [C; 3]);
+
+    sim.kill(C, Crash);
     sim.run_for(seconds(15));
 
-    assert_eq!([B, C].map(|it| named(&mut sim, it)), [B.get() as i32; 2]);
+    assert_eq!([0, 1].map(|it| controller_on(&mut sim, &own[it])), [A, B]);
+}
+
+#[test]
+fn another_client_and_a_later_process_are_told_of_a_controller_that_they_have_reached() {
+    let (mut sim, _) = claimed_client();
+    let [sibling, other] = ["rdkafka", "kgo"].map(|it| sim.open_with_id(B, it, 2));
+    assert_eq!([&sibling, &other].map(|it| controller_on(&mut sim, it)), [C, B]);
+
+    sim.run_for(seconds(31));
+
+    let later = sim.open_with_id(B, "rdkafka", 2);
+    assert_eq!(controller_on(&mut sim, &later), B);
+}
+
+#[test]
+fn a_client_that_is_cut_off_from_its_controller_is_told_of_another() {
+    let (mut sim, own) = claimed_client();
+
+    sim.hold_up(&own[2], &MetadataRequest::default(), 9, seconds(60));
+    sim.run_for(seconds(15));
+
+    assert_eq!([0, 1].map(|it| controller_on(&mut sim, &own[it])), [A, B]);
 }
 
 /// So Kafka's tools can drain the lowest broker when no client can reach it.
