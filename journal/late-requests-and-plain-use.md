@@ -24,9 +24,35 @@ That rule had made the guards larger. It refused three kinds of plain use that K
 | without tests | 1,378 | 1,456 | 1,340 |
 | with their unit tests | 1,422 | 1,557 | 1,414 |
 
-Now that is `broker/late*`, `requests/doubts.rs`, `overtaking.rs` and `late_calls.rs`. The first column includes an estimated 210 lines in handlers. The others leave out what is still there, which shrank by about 40 lines.
-`produce/ownership*` is in no column. So the guards are barely smaller. Most of what is left in `writes.rs` spares KafkaJS or kafka-python 2 a refusal that they do not survive, and a story pins each such line.
-[Closing ahead](#closing-ahead) has since added 16 lines there, and about 40 in the handlers, so they are now no smaller than at `ea781db6`.
+Those counts had an estimate in them, and [a script](#size-by-one-method) has replaced them.
+Most of what is left in `writes.rs` spares KafkaJS or kafka-python 2 a refusal that they do not survive, and a story pins each such line.
+
+## Size, by one method
+
+[`count-guards.py`](results/count-guards.py) applies one rule to any commit. It takes the files that have no other job, and `profile.rs`, and elsewhere in the handlers and coordinators each line that names a part of them.
+Code is what is left without unit tests, imports, comments and blank lines. The probes of the I/O layer, and the rules for a change of login, are in no column.
+
+| | `ea781db6` | `6abfa754` | now |
+|---|---|---|---|
+| all lines of their own files | 1,381 | 1,645 | 1,727 |
+| code in those | 905 | 1,061 | 1,111 |
+| code elsewhere | 174 | 156 | 163 |
+| **all code** | **1,079** | **1,217** | **1,274** |
+
+**So the guards have grown by 18 %, and the aim of making them smaller is missed.** The earlier counts left `profile.rs` out, and set an estimate for the old handlers against none for the new.
+The design review's 1,680 is probably the first row's 1,381 and the probes; we could not reproduce it.
+
+What was added does jobs that `ea781db6` did not: it keeps late configs and deletions out behind a proxy, and then spares correct clients the refusals that this brings. We read all of it for rules that overlap.
+
+| candidate | lines | why it stays |
+|---|---|---|
+| The transaction coordinator's own probe, beside the one that parks a connection | about 25 | It also follows an id's dormancy, which only the coordinator knows of. And a probed request must not vouch for the writes behind it |
+| A topic's deletion in both the broker's ledger and the controller's | about 15 | The controller never hears of a deletion that finds no topic |
+| Closing ahead, and claims | about 90 | Without them a lone client meets errors again, as measured below and [here](bugs/unreachable-broker-is-named-as-controller.md) |
+| The barriers' tally, digest and list of writers | about 60 | kafka-python 2 hangs, or KafkaJS fails or loses records |
+| Five copies of one hash | 12 | Gone |
+
+Only dropping a client, or a kind of late request, would close the gap of 195 lines.
 
 ## A connection that has idled
 
@@ -43,7 +69,7 @@ This admits nothing that was refused before: a late copy dies with its connectio
 
 | when | what is closed |
 |---|---|
-| aiokafka has changed a topic's configs | At every other broker, the connections with its user and client id that have neither produced nor fetched. The answer waits for those brokers' pongs, for 0.5 s at most |
+| aiokafka, kafka-python 3, Java or franz-go has changed configs, or has been refused a change of the metadata | At every other broker, the connections with its user, client id and address that have neither produced nor fetched. The answer waits for those brokers' pongs, for 0.5 s at most |
 | A librdkafka client that is no member commits an offset | The connection that last committed it, if that has the same user and client id, and has only ever rewound |
 
 | without a fault, on a busy machine | before | now |
@@ -53,7 +79,17 @@ This admits nothing that was refused before: a late copy dies with its connectio
 | librdkafka 2.16 rewinds its own `assign` reader: errors | 27 of 40 | 0 of 40, at up to 0.1 s for the reader's commit |
 | the same with 2.17, for a minute | 12 of 21 | 0 of 12. Either way its reader soon waits 10 s to reconnect after each rewind |
 
-sarama and kafka-python are not helped, since we did not find that they notice a closure before they next write. Closing a connection right behind its own answer was dropped on paper: the client's next request would race the closure.
+We first left the other clients out, since we had not found that they notice a closure. A tester then saw their repeats go from one old connection to the next.
+By their source, kafka-python 3 and Java read their idle connections. franz-go does not, but it repeats at once a write that fails, so it gets a reset.
+
+| a lone client's random chores for 80 s, on nine brokers and a busy machine | `6abfa754` | now |
+|---|---|---|
+| kafka-python's changes of a retention that raise, and their first repeats | 6 of 40, and 5 of those | 0 of 46 |
+| franz-go's that take over 2 s | 2 of 28, the longest 7.3 s | 0 of 46 |
+| sarama's that raise, and their first repeats | 4 of 40, and all 4 | 8 of 40, and 5 of those |
+
+sarama cannot be helped. It looks for a reset only when it refreshes its metadata, which a change of configs does not, and repeats none. Closing ahead would fail its harmless changes too.
+Closing a connection right behind its own answer was dropped on paper: the client's next request would race the closure.
 
 ## Measured
 
@@ -87,7 +123,7 @@ Each timely request has a late twin with the same bytes, on a connection with th
 
 | timely | its late twin | we | expected failure |
 |---|---|---|---|
-| A sarama or kafka-python client lowers, restores and lowers a retention, the last time at another broker | That last request came first, timed out, and was repeated and then reversed | refuse | `a_client_lowers_and_restores_a_retention_at_any_broker` |
+| A sarama client lowers, restores and lowers a retention, the last time at another broker | That last request came first, timed out, and was repeated and then reversed | refuse | `a_client_lowers_and_restores_a_retention_at_any_broker` |
 | A librdkafka admin client's first rewind, on an old connection, of a reader with its client id | A reader's first commit, behind its successor's | refuse | `librdkafkas_admin_client_rewinds_a_reader_that_assigns_itself` |
 | A reader commits after its group's deletion | That commit came first, and brings the offset back | refuse | `a_reader_keeps_its_connection_after_its_groups_deletion` |
 | kafka-python 2 commits at a coordinator that has returned, after it has repeated an EndTxn at another | A further try of that EndTxn | refuse | `kafka_python_2_commits_although_two_transactions_have_spanned_a_move` |

@@ -1,8 +1,8 @@
 # An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed
 
-Status: open
+Status: not fixed
 
-Open. A client's fault that Kafka shares. A refusal of a correct client, as in Kafka. [The new epoch after each abort](late-copies-far-apart-pass-for-a-repeat.md) had widened it, and that part is fixed. Found by a developer or a reviewer; which of them was not recorded.
+Fixed in part, and the rest is beyond any cure. A client's fault that Kafka shares, and `ea781db6` too. A refusal of a correct client, as in Kafka. [The new epoch after each abort](late-copies-far-apart-pass-for-a-repeat.md) had widened it, and that part is fixed. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In the check from outside, 5 or 6 of 12 transactional producers died with `INVALID_TXN_STATE` after their requests had been held up. Nothing was lost, and nothing aborted was read.
 
@@ -19,8 +19,10 @@ Open. A client's fault that Kafka shares. A refusal of a correct client, as in K
   A broker now keeps the commits that a former shard had loaded, at about 50 bytes each. A request on a connection that was opened after that shard began follows them.
   Ten of ten such producers died before, and none after.
 
-**Why the rest is open.** The request never arrives if it went to a coordinator that has since died. The coordinator then sees a commit, and an abort on a new connection. It sees the same when the abort is meant for the committed transaction.
+**Proof for the rest.** The request never arrives if it went to a coordinator that has since died. The coordinator then sees a commit, and an abort on a new connection. It sees the same when the abort is meant for the committed transaction.
 That was run with librdkafka 2.16: the answer to its commit was lost, and the broker's name did not resolve for a moment. It told its application to abort, and sent the abort on a new connection. Success would have been a lie, since the records were committed.
+What tells the two apart is whether the client has read the commit's answer and begun another transaction. Only its AddPartitionsToTxn shows that, since it sends no record before that is answered, and no living broker has seen it.
+So every answer is the same in both histories. librdkafka reports success or a new epoch as a successful abort, which is the lie. A retriable error only postpones the choice, and any other is fatal or leads back to the same abort.
 The application must create a new producer. Kafka 4.4 was asked, and answers such an abort with `INVALID_TXN_STATE` too.
 So it remains if the coordinator is killed with that request unread, and below feature level 5.
 librdkafka 2.17 repeats the request before it aborts: none of its producers died in 20 restarts without the fourth part.

@@ -1,8 +1,8 @@
 # KafkaJS is refused a timely request that looks just like a late one
 
-Status: open
+Status: not fixed
 
-Open in part. Found by testers of the clients. Nothing is lost, and Kafka takes these requests.
+Fixed in part, and the rest is beyond any cure. The same five cases failed on `ea781db6`. Found by testers of the clients. Nothing is lost, and Kafka takes these requests.
 
 **How it shows.** `send` or `sendOffsets` fails with `INVALID_TXN_STATE`, and succeeds in the next transaction. Or `commit` fails with `COORDINATOR_LOAD_IN_PROGRESS`, and the producer must be created anew.
 
@@ -20,7 +20,7 @@ In two runs of 60 transactions of KafkaJS, with a leader moved before 40 % of th
 Now the same offsets are taken again within their transaction, on a connection that is newer than the first try's and than the barrier before it. That connection would have been trusted had it come first.
 The test is `the_retry_of_its_offsets_is_taken_behind_the_first_try_but_other_offsets_are_not`.
 
-**Open: a connection that has carried nothing of a later transaction.** Each of these expected failures has a twin. There the same request is late, the broker has seen the same until then, and taking it tears a transaction.
+**What is left: a connection that has carried nothing of a later transaction.** Each of these expected failures has a twin. There the same request is late, the broker has seen the same until then, and taking it tears a transaction.
 
 | timely, and refused | its late twin |
 |---|---|
@@ -32,3 +32,11 @@ The test is `the_retry_of_its_offsets_is_taken_behind_the_first_try_but_other_of
 Offsets at a new group coordinator are refused unless their connection has carried a request of a later transaction than the last that had offsets.
 
 Other clients repeat such a request unseen. KafkaJS repeats no EndTxn, and loses records when it repeats a `send` without keys.
+
+**Why nothing else helps.** A rule that takes the timely request takes its twin, as Kafka does. That leaves three ways, and each was built:
+
+| way | how it failed |
+|---|---|
+| Ask the client for proof | KafkaJS keeps a connection after a timeout, so it passes any probe. [Probing that nothing has come behind a write](concurrent-sends-of-kafkajs-fail-the-probe.md) failed its concurrent sends |
+| Refuse in a way that it repeats | It then spreads its records without keys anew, and loses some. Records with keys are refused that way |
+| Close the connection beforehand | The broker does not know whose it is, and [a busy producer lost records by it](../abandoned-requests.md) |

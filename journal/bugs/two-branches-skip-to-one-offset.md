@@ -1,8 +1,8 @@
 # By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to
 
-Status: open
+Status: not fixed
 
-Open if no remaining disk has stored the first skip, and fixed otherwise. Lost data. Found while [the skip was made unconditional](absent-holder-went-on-with-less-than-the-backup-requires.md), and older than that.
+Beyond any cure if no remaining disk has stored the first skip, as the proof below shows, and fixed otherwise. Lost data. Found while [the skip was made unconditional](absent-holder-went-on-with-less-than-the-backup-requires.md), and older than that.
 
 **How it showed.** A partition has two replicas and a minimum of one. After the controllers' backup everything restarts without one of its brokers, so the other skips offsets, and acknowledges a record.
 The controllers are restored, and that broker's disks are lost. The first one skipped too, and acknowledged another record at the same offset.
