@@ -20,5 +20,7 @@ One took 0.8 s through 500 MB in the page cache, so a week's log takes minutes. 
 **Fix.** The leader first reads the other login's last batch, whose body has the id that its client sent (`produce/overtakers.rs`). Another id shows an unrelated producer, for one read. The same id has the log searched, once.
 So only a thief, who may write to the topic, can make a newcomer wait for a search, and only through what it has written under that id. A batch that cannot be read counts as the same producer's.
 
+**What no rule can refuse.** A batch of the old epoch that comes on a new connection under the old login. That is just what a thief's victim sends.
+
 **Tests.** `a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login` has two copies on an open connection. `an_old_first_batch_is_not_appended_again_under_a_new_login` was an expected failure.
 `a_newcomer_waits_for_no_search_through_a_strangers_batches_and_for_one_through_a_thiefs` replaces the attempt's test, whose stranger was a thief. It has two ids that really share a family.
