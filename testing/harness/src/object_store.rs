@@ -54,6 +54,16 @@ impl ObjectStore {
     pub const SECRET: &str = "hawser-test-secret";
 
     pub fn start() -> Result<Self> {
+        Self::start_with(&[])
+    }
+
+    /// Like a bucket with default encryption, it encrypts every object unasked.
+    pub fn start_encrypting() -> Result<Self> {
+        let key = format!("test:{}=", "A".repeat(43));
+        Self::start_with(&[("MINIO_KMS_SECRET_KEY", &key), ("MINIO_KMS_AUTO_ENCRYPTION", "on")])
+    }
+
+    fn start_with(variables: &[(&str, &str)]) -> Result<Self> {
         let (minio, ports) = (hawser_stock::minio()?, Ports::reserve(2)?);
         let dir = tempfile::Builder::new().prefix("hawser-s3-").tempdir()?.keep();
         std::fs::create_dir_all(dir.join("data").join(BUCKET))?;
@@ -62,6 +72,7 @@ impl ObjectStore {
         shell.args(["-c", SERVE, "sh"]).arg(minio).arg(&address).arg(&dir);
         shell.envs([("MINIO_ROOT_USER", Self::KEY_ID), ("MINIO_ROOT_PASSWORD", Self::SECRET)]);
         shell.envs([("MINIO_BROWSER", "off"), ("MINIO_UPDATE", "off")]);
+        shell.envs(variables.iter().copied());
         let server =
             shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
         let folder = dir.join("data").join(BUCKET).join("hawser");

@@ -2,6 +2,7 @@
 
 mod copies;
 mod dropped;
+mod encrypted;
 mod lost_markers;
 mod owners;
 mod plans;
