@@ -50,3 +50,12 @@ On 2027-01-08 all 23 targets ran for 60 s each, on one core of a busy machine. N
 | New messages and records of the metadata | `peer-message`, `controller-metadata` | 736,551 and 459,410 |
 
 A source's other responses are decoded by the `kafka-protocol` crate, and have no target.
+
+## Settings with a notation of their own
+
+Two targets ran on one core of a busy machine, in a build of only their two crates.
+
+| parser | target | inputs | found |
+|---|---|---|---|
+| `security.principal_mapping_rules`, and the subjects that it maps | `name-rules` | 490,199 in 180 s | nothing |
+| `share.auto.offset.reset` | `offset-reset` | 44,683,560 in 120 s, after the fix | A `by_duration` of over 20,000 years was accepted, and then described in a form that was refused. It now counts as 10,000 years |

@@ -183,6 +183,9 @@ impl ShareConfig {
     }
 }
 
+/// No record is older, and twice this could not be read again as it is written.
+const LONGEST_AGE: Duration = Duration::from_secs(10_000 * 366 * 24 * 3600);
+
 impl FromStr for Reset {
     /// What was wanted instead.
     type Err = &'static str;
@@ -192,7 +195,8 @@ impl FromStr for Reset {
             let span = jiff::fmt::temporal::SpanParser::new()
                 .parse_span(text.strip_prefix("by_duration:")?)
                 .ok()?;
-            span.to_duration(jiff::SpanRelativeTo::days_are_24_hours()).ok()?.try_into().ok()
+            let age = span.to_duration(jiff::SpanRelativeTo::days_are_24_hours()).ok()?;
+            Some(Duration::try_from(age).ok()?.min(LONGEST_AGE))
         };
         match text {
             "latest" => Ok(Self::Latest),
