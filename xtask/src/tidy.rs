@@ -2,6 +2,7 @@
 
 mod circles;
 mod documents;
+mod manual;
 
 use std::fs;
 use std::path::Path;
@@ -20,6 +21,7 @@ pub fn check() -> Result<()> {
         visit(&hawser_stock::root().join(folder), &mut complaints)?;
     }
     complaints.extend(documents::broken_references(hawser_stock::root())?);
+    complaints.extend(manual::faults(hawser_stock::root())?);
     complaints.extend(circles::in_workspace(hawser_stock::root())?);
     complaints.extend(crate::bugs::check_entries().err().map(|it| it.to_string()));
     complaints.extend(hawser_harness::check_next_release_patch().err().map(|it| format!("{it:#}")));

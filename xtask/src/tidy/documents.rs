@@ -49,7 +49,7 @@ fn quotes(text: &str) -> impl Iterator<Item = &str> {
 }
 
 /// The targets of the links that stay within the repository.
-fn links(text: &str) -> impl Iterator<Item = &str> {
+pub fn links(text: &str) -> impl Iterator<Item = &str> {
     let targets = text.split("](").skip(1).filter_map(|rest| rest.split(')').next());
     targets.filter(|target| !target.contains("://"))
 }
