@@ -64,7 +64,7 @@ pub enum Command {
     Consume(consume::Arguments),
     /// Show consumer groups and their lag, or move their offsets
     Group(group::Arguments),
-    /// List the transactions that a loss has left in doubt, or commit or abort them
+    /// List open transactions, or decide those that a loss has left in doubt
     Transaction(transaction::Arguments),
     /// Copy topics from Kafka or from another Hawser, at the same offsets
     Mirror(mirror::Arguments),
