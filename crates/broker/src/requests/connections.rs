@@ -36,7 +36,7 @@ pub struct Connection {
     /// For its latest request.
     pub profile: Profile,
     software: Software,
-    /// It has carried a producer's or a consumer's request, other than for metadata.
+    /// It has carried a request that no admin client sends. Its closure could cost a share session.
     has_data: bool,
     rights: Option<(AccessVersion, Rights)>,
 }
@@ -112,8 +112,22 @@ impl Connections {
         if let Some(it) = self.open.get_mut(&id) {
             it.profile = it.software.profile(request.header.key, request.header.version);
             use ApiKey::*;
-            it.has_data |=
-                matches!(request.header.key, Produce | Fetch | Heartbeat | InitProducerId | EndTxn);
+            it.has_data |= matches!(
+                request.header.key,
+                Produce
+                    | InitProducerId
+                    | AddPartitionsToTxn
+                    | AddOffsetsToTxn
+                    | TxnOffsetCommit
+                    | EndTxn
+                    | Fetch
+                    | JoinGroup
+                    | Heartbeat
+                    | ConsumerGroupHeartbeat
+                    | ShareFetch
+                    | ShareAcknowledge
+                    | ShareGroupHeartbeat
+            );
         }
     }
 

@@ -6,8 +6,9 @@ use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
 use hawser_protocol::kafka::messages::{
-    AlterConfigsRequest, ApiVersionsRequest, DeleteGroupsRequest, DeleteTopicsRequest,
-    IncrementalAlterConfigsRequest, MetadataRequest, TopicName, alter_configs_request,
+    AlterConfigsRequest, ApiVersionsRequest, ConsumerGroupHeartbeatRequest, DeleteGroupsRequest,
+    DeleteTopicsRequest, IncrementalAlterConfigsRequest, MetadataRequest, TopicName,
+    alter_configs_request,
 };
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
@@ -132,6 +133,18 @@ fn a_change_of_configs_or_a_refusal_closes_the_other_connections_of_a_client_tha
             assert_eq!(is_open, [software == "sarama"; 2], "{software}, refused: {is_refused}");
         }
     }
+}
+
+/// All of franz-go's programs share a client id, and a share session ends with its connection.
+#[test]
+fn a_change_of_configs_closes_no_connection_of_a_member() {
+    let (mut sim, scans, _) = three_replicas();
+    let [admin, member] = [A, B].map(|it| sim.open_as(it, "kgo"));
+    sim.request_on(&member, &ConsumerGroupHeartbeatRequest::default(), 0).unwrap();
+
+    set(&mut sim, &admin, scans, WEEK).unwrap();
+
+    assert!(sim.is_open(&member));
 }
 
 /// Neither is closed ahead, which would spare a late request its judgement.
