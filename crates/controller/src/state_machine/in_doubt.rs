@@ -91,6 +91,10 @@ pub fn add_torn_elsewhere(pending: &mut PendingImage, report: &DoubtReport) {
                     serials.extend(serial.map(|it| (found.offsets.start, it)));
                 }
             });
+            let aborted = pending.cluster().intents().torn_elsewhere(found.producer, *id).aborted;
+            if let Some(serial) = serial.filter(|it| aborted.contains(it)) {
+                abort_listed(pending, *id, found.producer, serial);
+            }
         }
     }
 }
@@ -102,14 +106,43 @@ pub fn doubt_elsewhere(
     producer: ProducerId,
     among: Suspects,
 ) -> String {
-    let (intent, fate) = match among.only() {
-        Some(serial) => (Intent::Hide(producer, serial, id), "is hidden in its other partitions"),
-        None => (Intent::Doubt(producer, among, id), "may be any of several, which are in doubt"),
+    let fate = if let Some(serial) = among.only() {
+        abort_everywhere(pending, id, producer, serial);
+        "is hidden in its other partitions"
+    } else {
+        if !among.is_empty() && among.last.is_some() {
+            pending.record(Record::Intent(Intent::Doubt(producer, among, id), Some(0)));
+        }
+        "may be any of several, which are in doubt"
     };
-    if !among.is_empty() && among.last.is_some() {
-        pending.record(Record::Intent(intent, Some(0)));
-    }
     format!("the transaction of producer id {producer} {fate}")
+}
+
+/// No line of it stays listed, where a commit of its producer's other transactions would show a part.
+fn abort_everywhere(
+    pending: &mut PendingImage,
+    id: PartitionId,
+    producer: ProducerId,
+    serial: TransactionSerial,
+) {
+    pending.record(Record::Intent(Intent::Hide(producer, serial, id), Some(Intent::ABORTED)));
+    for other in pending.index().with_transactions_in_doubt.clone() {
+        abort_listed(pending, other, producer, serial);
+    }
+}
+
+fn abort_listed(
+    pending: &mut PendingImage,
+    id: PartitionId,
+    producer: ProducerId,
+    serial: TransactionSerial,
+) {
+    let Some(listed) = &pending.partition(id).written_off else { return };
+    let own =
+        listed.in_doubt.iter().filter(|it| it.producer == producer).map(|it| it.offsets.start);
+    for first_offset in Vec::from_iter(own.filter(|&it| listed.serials.contains(&(it, serial)))) {
+        settle(pending, id, (producer, first_offset), true);
+    }
 }
 
 /// Shows an ended transaction that is in doubt to `read_committed` consumers, or hides it.
@@ -120,10 +153,11 @@ pub fn decide_transaction(
     (outcome, told): (batch::Outcome, Option<Suspects>),
 ) -> Outcome<String> {
     let name = format!("producer id {producer} from offset {first_offset}");
-    let is_meant =
-        |it: &TornTransaction| (it.producer, it.offsets.start) == (producer, first_offset);
     let partition = pending.partition(id);
-    let Some(meant) = partition.transactions_in_doubt().find(|it| is_meant(it)) else {
+    let Some(meant) = partition
+        .transactions_in_doubt()
+        .find(|it| (it.producer, it.offsets.start) == (producer, first_offset))
+    else {
         return reject(ErrorCode::InvalidTxnState, format!("no transaction of {name} is in doubt"));
     };
     let is_hidden = outcome == batch::Outcome::Abort;
@@ -135,6 +169,23 @@ pub fn decide_transaction(
         }
         doubt_elsewhere(pending, id, producer, among);
     }
+    if let Some(serial) =
+        settle(pending, id, (producer, first_offset), is_hidden).filter(|_| is_hidden)
+    {
+        abort_everywhere(pending, id, producer, serial);
+    }
+    Ok(format!("the transaction of {name} is {}", if is_hidden { "hidden" } else { "shown" }))
+}
+
+/// Takes one partition's line off the list, and returns its serial number, if that is known.
+fn settle(
+    pending: &mut PendingImage,
+    id: PartitionId,
+    (producer, first_offset): (ProducerId, Offset),
+    is_hidden: bool,
+) -> Option<TransactionSerial> {
+    let is_meant =
+        |it: &TornTransaction| (it.producer, it.offsets.start) == (producer, first_offset);
     let is_storable = pending.cluster().brokers_store_everything();
     let mut serial = None;
     pending.revise(id, |partition, _| {
@@ -152,10 +203,7 @@ pub fn decide_transaction(
         let decided = if is_hidden { hidden } else { committed };
         decided.extend(unmarked.extract_if(.., |it| is_meant(it)));
     });
-    if let Some(serial) = serial.filter(|_| is_hidden) {
-        pending.record(Record::Intent(Intent::Hide(producer, serial, id), Some(0)));
-    }
-    Ok(format!("the transaction of {name} is {}", if is_hidden { "hidden" } else { "shown" }))
+    serial
 }
 
 /// What giving up some gaps does to the committed transactions that a replica has reported.

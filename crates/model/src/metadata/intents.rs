@@ -25,10 +25,17 @@ pub enum Intent {
     Hide(ProducerId, TransactionSerial, PartitionId),
 }
 
+impl Intent {
+    /// The value of a [`Self::Hide`] that an operator has asked for. It holds in compacted topics too.
+    pub const ABORTED: u32 = 1;
+}
+
 /// The transactions of one producer that a partition must not show unasked.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sought {
     pub torn: Vec<TransactionSerial>,
+    /// Those of them that an operator has aborted.
+    pub aborted: Vec<TransactionSerial>,
     pub suspects: Vec<Suspects>,
 }
 
@@ -72,13 +79,15 @@ impl Intents {
             return Sought::default();
         }
         let later = self.0.range(Intent::Hide(producer, Default::default(), Default::default())..);
-        let own = later.map_while(|(intent, _)| match *intent {
-            Intent::Hide(by, serial, torn_in) if by == producer => Some((serial, torn_in)),
+        let own = later.map_while(|(intent, &value)| match *intent {
+            Intent::Hide(by, serial, torn_in) if by == producer => Some((serial, torn_in, value)),
             _ => None,
         });
+        let own = own.filter(|it| it.1 != here);
         let suspects = self.doubts_from(producer).take_while(|it| it.0 == producer);
         Sought {
-            torn: own.filter(|it| it.1 != here).map(|it| it.0).collect(),
+            torn: own.clone().map(|it| it.0).collect(),
+            aborted: own.filter(|it| it.2 == Intent::ABORTED).map(|it| it.0).collect(),
             suspects: suspects.filter(|it| it.2 != here).map(|it| it.1).collect(),
         }
     }

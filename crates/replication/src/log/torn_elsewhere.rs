@@ -184,6 +184,10 @@ impl Search {
         if is_torn && self.given_up.is_none() {
             self.hidden.add(batches);
         } else if is_torn || self.sought.suspects.iter().any(|it| it.contains(serial)) {
+            // It is still reported, so that compaction keeps the earlier values. But it may share its line.
+            if self.sought.aborted.contains(&serial) {
+                self.hidden.add(batches.clone());
+            }
             let place = self.in_doubt.partition_point(|it| it.0.start < batches.start);
             self.in_doubt.insert(place, (batches, Some(serial)));
             if self.in_doubt.len() > 2 * LISTED_AT_EACH_END + 1 {

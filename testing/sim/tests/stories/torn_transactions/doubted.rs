@@ -79,6 +79,17 @@ fn a_transaction_in_doubt_that_the_operator_aborts_is_hidden_in_its_other_partit
     assert!(fetch_until_served(&mut sim, debits, debit) > debit, "its debit shows");
 }
 
+/// Commits one record in each partition, and returns their offsets.
+fn transact_in(sim: &mut Sim, truck: &mut Truck, partitions: &[PartitionId]) -> Vec<u64> {
+    let offsets = Vec::from_iter(partitions.iter().map(|&id| {
+        (truck.scans, truck.sequence) = (id, Sequence::ZERO);
+        truck.write(sim, &format!("{:?}", sim.now())).unwrap()
+    }));
+    truck.end(sim, Commit).unwrap();
+    sim.run_for(millis(50));
+    offsets
+}
+
 /// Transactions that write a debit, of which the `torn`th also writes a credit, whose marker is then given
 /// up with its header. Returns the debits.
 fn lose_a_credits_marker(
@@ -88,15 +99,8 @@ fn lose_a_credits_marker(
 ) -> (Sim, Truck, Vec<u64>) {
     let (mut sim, mut truck) = truck_with(Protocol::V2, configs);
     let (debits, credits) = (truck.scans, sim.create_partition([A, B, C]));
-    let mut write = |sim: &mut Sim, partitions: &[PartitionId]| {
-        let offsets = Vec::from_iter(partitions.iter().map(|&id| {
-            (truck.scans, truck.sequence) = (id, Sequence::ZERO);
-            truck.write(sim, &format!("{:?}", sim.now())).unwrap()
-        }));
-        truck.end(sim, Commit).unwrap();
-        sim.run_for(millis(50));
-        offsets[0]
-    };
+    let mut write =
+        |sim: &mut Sim, partitions: &[PartitionId]| transact_in(sim, &mut truck, partitions)[0];
     let both = [debits, credits];
     let written = (0..count).map(|it| write(&mut sim, &both[..if it == torn { 2 } else { 1 }]));
     let written = Vec::from_iter(written);
@@ -153,4 +157,34 @@ fn the_list_stays_short_however_many_it_can_be() {
     assert_eq!(decided.len(), 65);
     fetch_until_served(&mut sim, truck.scans, 0);
     assert_shows(&mut sim, &truck, &debits[..199]);
+}
+
+/// The runbook's last step. `busier` transactions write only to the second partition, before and after the others, so
+/// that the torn one shares a line there.
+#[test]
+fn a_commit_of_the_rest_shows_no_part_of_the_one_that_was_aborted_in_another_partition() {
+    for (policy, busier) in [("delete", 0), ("compact", 0), ("compact", 40)] {
+        let configs = [("cleanup.policy", policy)];
+        let (mut sim, mut truck) = truck_with(Protocol::V2, &configs);
+        let (debits, fees) = (truck.scans, sim.create_partition_with([A, B, C], &configs));
+        let credits = sim.create_partition([A, B, C]);
+        let mut write = |partitions: &[PartitionId]| transact_in(&mut sim, &mut truck, partitions);
+        let mut kept = Vec::from_iter((0..=busier).map(|_| write(&[fees])[0]));
+        let [debit, fee, _] = write(&[debits, fees, credits])[..] else { panic!() };
+        kept.extend((0..=busier).map(|_| write(&[fees])[0]));
+        write(&[credits]);
+        give_up_at(&mut sim, &truck, 1, LOST_HEADER);
+        let credit = sim.transactions_in_doubt().remove(0);
+        sim.decide_transaction(&credit, Abort).unwrap();
+        let listed = sim.transactions_in_doubt();
+        let own = listed.iter().find(|it| (it.partition, it.first_offset.get()) == (debits, debit));
+
+        sim.decide_transaction(own.unwrap(), Abort).unwrap();
+        let rest = sim.decide_transactions(|_| Commit);
+
+        assert!(rest.iter().all(|it| it.first_offset.get() != fee), "{policy}: its fee is listed");
+        assert!(fetch_until_served(&mut sim, fees, fee) > fee, "{policy}, {busier}: its fee shows");
+        truck.scans = fees;
+        assert_shows(&mut sim, &truck, &kept);
+    }
 }
