@@ -73,9 +73,8 @@ impl Security {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub auto_create_topics: bool,
-    /// Whether share groups are served, once the cluster's feature level allows them. That lets
-    /// Kafka's share consumers run. It is off until they have passed all their checks, so turn it on
-    /// only to test them, and then on every broker. See journal/share-delivery.md.
+    /// Whether share groups are served, once the cluster's feature level allows them. It must be the same on
+    /// every broker.
     pub share_groups: bool,
     pub heartbeat_interval: Duration,
     /// How far a disk or a follower may be behind with its work before it counts as failed.
@@ -133,7 +132,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             auto_create_topics: true,
-            share_groups: false,
+            share_groups: true,
             heartbeat_interval: Duration::from_millis(200),
             stall_timeout: Duration::from_millis(1200),
             slow_replica_margin: Duration::from_millis(20),

@@ -28,7 +28,7 @@ impl Subject {
     pub fn start_with_share_groups(brokers: u16) -> Result<Self> {
         match std::env::var("AGAINST").as_deref() {
             Ok("kafka") => Self::kafka_with_share_groups(brokers),
-            _ => Self::hawser_with(brokers, &[("broker.share_groups", "true")]),
+            _ => Self::hawser(brokers),
         }
     }
 

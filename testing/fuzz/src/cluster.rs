@@ -287,7 +287,7 @@ impl Cluster {
 
 impl Machine {
     fn new(id: NodeId, now: Now, adjust: fn(&mut Settings)) -> Self {
-        let mut settings = Settings { share_groups: true, ..Settings::default() };
+        let mut settings = Settings::default();
         settings.coordinator.partitions = 1;
         settings.coordinator.initial_rebalance_delay = TICK;
         adjust(&mut settings);

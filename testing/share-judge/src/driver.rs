@@ -30,8 +30,8 @@ const PAUSE: Duration = Duration::from_millis(100);
 const METADATA_LAG: Duration = Duration::from_secs(1);
 
 /// The same as [`KAFKA_SETTINGS`], for Hawser.
-pub const HAWSER_SETTINGS: [(&str, &str); 2] =
-    [("broker.share_groups", "true"), ("broker.coordinator.share.lock_duration.min", "1s")];
+pub const HAWSER_SETTINGS: [(&str, &str); 1] =
+    [("broker.coordinator.share.lock_duration.min", "1s")];
 
 /// What Kafka's brokers need, for a group to be given so short a lock.
 pub const KAFKA_SETTINGS: [&str; 1] = ["group.share.min.record.lock.duration.ms=1000"];

@@ -69,7 +69,7 @@ fn nothing_of_share_groups_is_advertised_or_taken_while_they_are_off() -> Result
 
 #[test]
 fn a_share_groups_configs_are_checked_and_can_be_set_before_it_exists() -> Result<()> {
-    let shape = one_broker().set("broker.share_groups", true);
+    let shape = one_broker();
     let cluster = shape.set("broker.coordinator.share.lock_duration.min", "1s").start()?;
     let mut broker = Connection::to(cluster.bootstrap())?;
     assert_eq!(advertised(&mut broker)?, 7);
@@ -100,7 +100,7 @@ fn a_share_groups_configs_are_checked_and_can_be_set_before_it_exists() -> Resul
 
 #[test]
 fn a_share_group_is_described_listed_and_deleted_once_it_is_empty() -> Result<()> {
-    let cluster = one_broker().set("broker.share_groups", true).start()?;
+    let cluster = one_broker().start()?;
     say(&cluster, "topic create scans --partitions 2")?;
     assert_eq!(beat(&cluster, &joining("a"))?, 1);
     let mut broker = Connection::to(cluster.bootstrap())?;
@@ -122,7 +122,7 @@ fn a_share_group_is_described_listed_and_deleted_once_it_is_empty() -> Result<()
 
 #[test]
 fn a_member_that_overspends_its_quota_is_told_to_wait_and_is_held_to_that() -> Result<()> {
-    let cluster = one_broker().set("broker.share_groups", true).start()?;
+    let cluster = one_broker().start()?;
     say(&cluster, "topic create scans --partitions 1")?;
     feed(&mut command(&cluster, "produce scans"), ("x".repeat(999) + "\n").repeat(400))?;
     say(&cluster, "quota set --for-user * consumer_byte_rate=100000")?;

@@ -48,7 +48,7 @@ fn main() -> Result<()> {
     let Arguments { systems, rows, turns, records, record_bytes } = Arguments::parse();
     for system in (0..turns).flat_map(|_| &systems) {
         let mut cluster = match system {
-            System::Hawser => Subject::hawser_with(3, &[("broker.share_groups", "true")])?,
+            System::Hawser => Subject::hawser(3)?,
             System::Kafka => Subject::kafka_with_share_groups(3)?,
         };
         cluster.admin().create_topic(TOPIC, PARTITIONS)?;

@@ -14,13 +14,18 @@ const RACY: &str = "Test848RegexBrokerResolves";
 /// hangs.
 const HANGS: &str = "TestDecompressPools";
 
+/// These get a cluster of their own.
+const SHARE: &str = "Share";
+
 #[test]
 fn passes() -> Result<()> {
     let mut suite = hawser_stock::franz_suite()?;
     let cluster = Subject::start(3)?;
     let records = std::env::var("KGO_TEST_RECORDS").unwrap_or(RECORDS.into());
     suite.env("KGO_SEEDS", cluster.bootstrap()).env("KGO_TEST_RECORDS", records);
-    hawser_harness::run(suite.args([&format!("-test.skip={RACY}|{HANGS}"), "-test.timeout=20m"]))?;
+    hawser_harness::run(
+        suite.args([&format!("-test.skip={RACY}|{HANGS}|{SHARE}"), "-test.timeout=20m"]),
+    )?;
     cluster.finish()
 }
 
@@ -30,8 +35,11 @@ fn its_share_groups_pass() -> Result<()> {
     let cluster = Subject::start_with_share_groups(3)?;
     let records = std::env::var("KGO_TEST_RECORDS").unwrap_or(RECORDS.into());
     suite.env("KGO_SEEDS", cluster.bootstrap()).env("KGO_TEST_RECORDS", records);
-    let report =
-        hawser_harness::run(suite.args(["-test.run=Share", "-test.v", "-test.timeout=10m"]))?;
+    let report = hawser_harness::run(suite.args([
+        &format!("-test.run={SHARE}"),
+        "-test.v",
+        "-test.timeout=10m",
+    ]))?;
     assert!(report.contains("--- PASS: TestShareGroupETL"), "{report}");
     cluster.finish()
 }

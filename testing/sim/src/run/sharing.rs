@@ -27,7 +27,7 @@ use crate::world::{Sim, audit};
 const GROUP_RESOURCE: i8 = 32;
 
 pub fn allow(plan: &mut Plan, dice: &mut Dice) {
-    (plan.setup.broker.share_groups, plan.workload.has_share_groups) = (true, true);
+    plan.workload.has_share_groups = true;
     let settings = &mut plan.setup.broker.coordinator.share;
     (settings.lock_duration.min, settings.record_locks.min) = (millis(1), 1);
     (settings.session_timeout.min, settings.session_timeout.default) = (SESSION, SESSION);

@@ -32,7 +32,6 @@ const RENEW: i8 = 4;
 pub type Got = (u64, i16);
 
 pub fn with_share_groups(mut setup: Setup) -> Setup {
-    setup.broker.share_groups = true;
     setup.broker.coordinator.partitions = 1;
     setup
 }

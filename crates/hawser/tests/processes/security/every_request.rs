@@ -30,7 +30,7 @@ const NEED_NO_RIGHT: [ApiKey; 6] = [
 
 #[test]
 fn every_request_takes_just_the_rights_that_are_named_here() -> Result<()> {
-    let locked = Locked::with_truck(one_broker().set("broker.share_groups", "true"))?;
+    let locked = Locked::with_truck(one_broker())?;
     let (mut admin, truck) = (locked.log_in("admin")?, locked.log_in("truck")?);
     let scans = admin.call(&with!(MetadataRequest { topics: None }), 12)?.topics.remove(0);
     let mut walk = Walk { admin, truck, walked: NEED_NO_RIGHT.map(|key| key as i16).into() };

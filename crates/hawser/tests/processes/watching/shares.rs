@@ -22,8 +22,7 @@ const REJECT: i8 = 3;
 
 #[test]
 fn a_share_groups_lag_records_in_flight_and_stuck_dead_letters_are_shown() -> Result<()> {
-    let (mut browser, cluster) =
-        (Browser::start()?, one_broker().set("broker.share_groups", true).start()?);
+    let (mut browser, cluster) = (Browser::start()?, one_broker().start()?);
     say(&cluster, "topic create scans --partitions 1")?;
     feed(&mut command(&cluster, "produce scans"), numbers(0..10))?;
     let mut broker = Connection::to(cluster.bootstrap())?;

@@ -131,8 +131,10 @@ fn share_and_streams_groups_hold_up_the_promotion_until_they_are_named() -> Resu
         "share.coordinator.state.topic.min.isr=1",
         "share.coordinator.state.topic.num.partitions=1",
     ];
-    let (old, new) =
-        (Subject::kafka_with(1, &[&QUICK, &settings[..]].concat())?, Subject::hawser(1)?);
+    let (old, new) = (
+        Subject::kafka_with(1, &[&QUICK, &settings[..]].concat())?,
+        Subject::hawser_with(1, &[("broker.share_groups", "false")])?,
+    );
     old.admin().create_topic("scans", 1).and_then(|()| old.admin().create_topic("totals", 1))?;
     let words = "--reset-offsets --group printers --topic scans --to-earliest --execute";
     administer(&old, "consumer.group.ShareGroupCommand", words)?;

@@ -17,7 +17,7 @@ const SET_ON_GROUP: i8 = 8;
 
 fn new_site() -> Result<Subject> {
     let bound = ("broker.coordinator.share.delivery_limit.max", "8");
-    Subject::hawser_with(1, &[("broker.share_groups", "true"), bound])
+    Subject::hawser_with(1, &[bound])
 }
 
 fn await_configs(site: &Subject, wanted: &[(&str, &str)]) -> Result<()> {
@@ -86,12 +86,12 @@ fn from_kafka() -> Result<()> {
 
 #[test]
 fn from_hawser() -> Result<()> {
-    move_in_from(Subject::hawser_with(1, &[("broker.share_groups", "true")])?)
+    move_in_from(Subject::hawser(1)?)
 }
 
 #[test]
 fn a_group_that_is_in_use_here_keeps_its_configs() -> Result<()> {
-    let (old, new) = (Subject::hawser_with(1, &[("broker.share_groups", "true")])?, new_site()?);
+    let (old, new) = (Subject::hawser(1)?, new_site()?);
     let (admin, group) = (old.admin(), (GROUP_RESOURCE, GROUP));
     configure(&admin, group, &[(RESET, "earliest")])?;
     admin.create_topic("jobs", 1)?;
