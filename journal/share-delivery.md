@@ -41,7 +41,24 @@ deliver the record again, and a job that is then accepted would have a letter. A
 ## Mirrors
 
 Only a start can be read through Kafka's protocol. It is copied and compared as an offset without metadata, so the promotion's checks needed no change. The start that a coordinator tells stays at a record whose
-letter waits, or a promotion would lose that letter. Group configs are compared and not copied: to follow them, the mirror would need a record of which are its own.
+letter waits, or a promotion would lose that letter.
+
+Group configs were first only compared, so a forced promotion left a group without its dead letters and its isolation level.
+
+| way to copy them | verdict |
+|---|---|
+| A record of which configs are the mirror's own, as for ACLs | It would keep what an operator sets here, but takes a new format |
+| Set only those that are unset here | A change or a removal at the source would never arrive |
+| **The source dictates them, while the group has nothing here but this mirror's starts** | Chosen. The coordinator knows that already, and a topic's copy is treated alike. It overwrites what an operator has set beforehand |
+
+A value outside this cluster's bounds is not copied. Stored, it would count as the nearest bound, and the promotion's comparison would find nothing wrong. A group without a start in a copied topic is only compared.
+
+## A reset in a new cluster
+
+franz-go repeats AlterShareGroupOffsets after no error, so its `TestShareGroupOffsetsAdmin` needs the first answer of a new cluster to be good. Kafka 4.4 passed 5 cold runs of 5, and Hawser 1 of 5.
+Hawser holds FindCoordinator until the internal topic exists, and then answers at once, before the coordinator has loaded. Kafka probably gains by its refusal and the client's pause, which was not traced.
+
+A reset or a deletion of offsets now waits for the load, for up to 5 s: 8 runs of 8 passed. The whole connection is parked, and not the request alone as a Heartbeat is. Otherwise a second reset could overtake the first, and one whose client has gone would still be applied.
 
 ## Figures
 
