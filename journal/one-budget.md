@@ -98,6 +98,21 @@ The score is over all 87 checks of both files, each counted by the share of its 
 These gained nothing and were left out: a cut after one grave interval, less patience on a noisy machine or after an acquittal, and a usual delay that falls while the work is busy.
 We had hoped to tell a limit by the work's falling short of its rate. But above 50 MB/s a pause of the machine shortens it just as much.
 
+## The last four bounds
+
+The score here is the same sum, over twelve seeds of each scene, or six at two cadences.
+
+| bound | what its trace showed | change | before | after | score |
+|---|---|---|---|---|---|
+| as it was | | | | | 4.1 |
+| a p99 of 50 ms, when live writes grow to 120 of 131 MB/s | [The spacing's trial failed while its queue drained](bugs/spacing-is-dropped-while-its-queue-drains.md) | The trial goes on | 121 | kept | 3.75 |
+| a replay gets over four times what a move does | Their weights were just four to one | Eight to one | 3.3 | kept | about 2.9, by that check's share |
+| 500 MB/s in ten seconds, beside bursts of stalls | Each burst was a limit, two confirmed each other, and each took 8% more | A *sudden* delay is acquitted after one interval of the pause, and an acquittal hurries the rate past a limit that is not confirmed | 35 | kept | 1.8, over eight seeds |
+| the same beside flushes of 15 ms | [No fault](bugs/budget-misses-the-old-pacers-bounds.md) | None | 438 | 438 | |
+
+A delay is sudden if it is grave from its first interval, after a second at much the same rate. **Our first version took such a delay for chance at once,** and checks of a replay and of a slow volume then missed: a volume that saves up shows its real limit just as suddenly.
+But that delay ends with the pause, and chance goes on. Each condition is needed: without that on the rate the score was 2.2, without the second as well 3.6, and without gravity too 6.6. None of this ran on a real device's move.
+
 ## Cores and admission
 
 The first measure of the cores was the share of the time that the broker's thread waited for one. It was 20 to 45% before a replay and 60% during it, so it said little, and cuts of a tenth took five seconds to halve the replay.

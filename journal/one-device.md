@@ -100,7 +100,7 @@ A trace on a loop device shows why the first may be worse: a commit into a new f
 
 **On the real row it changed nothing:** a second quiet run, with the larger commits, had the same p99 of 142, all from the first minute. That cause is untraced. The first moves of the balancer, and the burst below, are our suspects.
 Checkpoints and indexes were 3% of the bytes.
-On a capped volume of a separate machine, at 170,000 a second, maintenance wrote 12 to 16 MB within one second of each 30. That second had a p99 of 354, and the others 40 to 60. **A job is charged to the budget only after it has run,** so a large checkpoint is not spread out. That is still so.
+On a capped volume of a separate machine, at 170,000 a second, maintenance wrote 12 to 16 MB within one second of each 30. That second had a p99 of 354, and the others 40 to 60. **A job is charged to the budget only after it has run,** so a large checkpoint is not spread out. That was a wrong reading: [the burst is a round of holes](the-number.md#the-stalls-read-again).
 
 **Slow fsyncs.** A commit grew beyond 4 MiB only if it took under 64 ms, so fsyncs of 60 ms held a disk to 35 MB/s, and writes queued for a second. It may now take 64 ms longer than a small one.
 

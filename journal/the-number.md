@@ -53,7 +53,7 @@ One run of ten minutes followed on each kind of disk. Both kept up, with every e
 | fast disks | 130,000 | 70,000 | 24 | 134 | 330 | 844 | 393 | 40 to 84 |
 | cloud volumes | 120,000 | 66,000 | 22 | 120 | 259 | 895 | 840 | 43 to 121 |
 
-The brokers took under six cores together and at most 250 MB each, and the generators' lag had a p99 under 5. No fault was staged, yet ISRs shrank in both runs, and 2,500 and 687 requests timed out and were retried.
+The brokers took under six cores together and at most 250 MB each, and the generators' lag had a p99 under 5. No fault was staged, yet ISRs shrank in both runs, and 2,500 and 687 writes were [answered as in doubt](#the-stalls-read-again) and retried.
 
 **The run with 3,031 is not traced to its end.** A broker that lost two cores had just been marked slow. Then some producers fell up to 8 s behind, twice. Meanwhile the brokers that led answered in 11 to 17 ms
 and admission held nothing back, and one broker's intake dipped and then surged. So the queue was before that broker read its sockets: in it, in a tunnel or in a generator.
@@ -85,7 +85,15 @@ a write until it is fsynced 4.5, and the rest is between our threads, which wait
 | 90 s at 150,000; a zone's processes are killed | 35 | 124 | 451 |
 | the same; they are frozen | 30 | **56,099** | 62,020 |
 
-Nothing was lost. The frozen zone was failed over after 1.2 s, but its producers returned only after twice their request timeout of 30 s. Why it took two is untraced.
+Nothing was lost. The frozen zone was failed over after 1.2 s, but its producers returned only after twice their request timeout of 30 s. [The second was the generator's fault](bugs/generator-waits-twice-for-a-frozen-broker.md).
+
+## The stalls, read again
+
+- **The requests that "timed out" did not.** The generator counts error codes, and `RequestTimedOut` is what a deposed leader answers after 250 ms for a write that is in doubt. One run with 215 of them had no stall over 0.24 s.
+  They come only with shrunk ISRs, and those mostly by the 400, which is one broker's replicas. Where we kept the controller's log, that was a disk marked slow, with writes of 225 ms against its peers' 9. So the hosts staged those faults, and the cluster answered as it should.
+- **The 3,031 is a few connections.** The p99 of each second rose by 0.7 s a second for 13 s, and fell as evenly: a queue that was served at 60% of its rate, and then at three times. That happened twice, each time from a change of leaders on, so on new connections.
+  The busiest producer has 5% of all events, and alone can set the p99. We suspected the narrow first window of `node/socket/first_window.rs`. But through a delay line of 1 to 10 ms, with jitter and these machines' MTU, such a connection carried 7 MB/s from its first second. **The cause is still unknown.**
+- **The bursts of maintenance, 30 s apart, are no checkpoints.** In the block trace they come with 11 to 13 MB of discards, and rounds of holes are 30 s apart. Each file that gets a hole has its index written again, which we take the 12 to 16 MB for. Both are paced, but from 32 MB/s, where that volume had 20 to spare.
 
 ## Wrong guesses
 
@@ -93,4 +101,4 @@ Nothing was lost. The frozen zone was failed over after 1.2 s, but its producers
 - **Keeping idle cores spinning** (`47c93529`, removed in `e19ab6c0`) seemed to cut the steal tenfold, but the load had just ended. Under load each VM ran into its quota, and the p50 at 100,000 rose from 36 to 64.
 - **Short scheduler slices, or nice -10,** switched every 8 s within a run, gave means of 24 to 29 against 30. Two nearly equal treatments were the best and the worst, so that is noise.
 - **Kafka with fewer threads and larger replica fetches** had 181 at 30,000, where the usual tuning had 89.
-- **A stall of 7 s** on cloud volumes, with all six at their cap of bytes, did not return under a block trace. That trace did show that journal files with holes were not reused, and that a checkpoint goes out unpaced.
+- **A stall of 7 s** on cloud volumes, with all six at their cap of bytes, did not return under a block trace. That trace did show that journal files with holes were not reused.

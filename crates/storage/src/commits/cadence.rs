@@ -9,7 +9,7 @@
 //!
 //! Commits are never further apart than [`LONGEST`]. A device that is evenly slow is not spaced, and
 //! nor is a lone writer, since waiting gathers nothing. Spacing that does not end the stalls is dropped
-//! after a [`TRIAL`], and any other is gone within ten seconds, unless the same limit is met again and again.
+//! after a [`TRIAL`] in which they do not fall, and any other is gone within ten seconds, unless the same limit is met again and again.
 //! While background work is busy, the [pacer](crate::pacer) tries the limits, so spacing is neither judged nor shrunk.
 
 use std::mem::{replace, take};
