@@ -61,12 +61,31 @@ The first two rows should be alike there, which shows the noise. On six separate
 `2d774e8f` has the two that lost, and a third: prefetching a connection's socket, slots and account before its read. That cost 0.2 µs an event and saved no more (busy).
 `274b9807` reverts it. To build it, keep `waits_of` and `prefetch_parts` of a merge conflict that was left in `pipeline.rs`.
 
+## Where the fleet's CPU rose
+
+At full length an event took 110 to 140 µs, against about 90 for `ea781db6`. These are cores by thread, over 4 s near the start of a quiet run of the fleet with its 24 folders on one device. One run each.
+
+| | brokers' threads | journals | network threads |
+|---|---|---|---|
+| `ea781db6` | 3.66 | 2.68 | none |
+| as it was, twice | 3.51, 3.23 | 2.31, 2.17 | **0.94, 1.03** |
+| all folders together, every 2 ms | 3.80 | 2.49 | 0.34 |
+| every 4 | 3.35 | 2.03 | none |
+| every 8 | 3.59 | 1.37 | none |
+| every 8, and rounds of 2 ms | 2.74 | 1.29 | none |
+
+- **`ea781db6` is no cheaper while it answers as soon.** Here its threads take 106 µs an event. We infer that its 90 comes later, when sorting has filled the device, and waits of 27 to 44 ms gather larger commits.
+- **Network threads took a core, or 16 µs, and relieved nobody.** A broker's thread is at 0.57 on average. One review of 200 ms above 0.8 adds a helper, as the first connections may. It left only when the two together were under 0.65, which the hand-offs alone prevent.
+
+So the first helper now needs two reviews, and a lone helper below half a core is removed on trial after 20 s. If it is needed again within as long, the next trial comes after 160 s, and then after 21 minutes. A trial that fails leaves the broker's thread full for 200 ms.
+
 ## Memory
 
 With 30,000 events a second on three brokers, this build and `ea781db6` both settled at 195 to 200 MB (busy). **So we could not reproduce [the scorecard's rise by a third](scorecard.md#the-fleet-after-the-work-on-waiting-and-cost).**
 That figure is a peak, and one stall of the disks took a broker from 195 to between 260 and 320. We suspect such stalls. The scrub adds 2.5 MB for each disk, since it now checks journal files.
 
 With the packing below, `card small` had 271 MB against 258, and 39 against 36 when idle. Both runs were short, and the host took time from them. **That still misses the target.**
+The idle part is the program's own pages, which nodes of one machine share: 29.0 MB against 25.1, beside 6.0 MB of heap and stacks against 5.8.
 
 On the quiet row `fleet`, in three turns, `535723fe` then had **242, 249 and 243 MB against 300, 323 and 307** for `7c60230f`, at 140, 113 and 110 µs an event against 126, 124 and 112. `ea781db6` has had 222 to 279.
 No run had a stall, so our suspicion was wrong. That build has other work too, such as checkpoints that copy less, and we do not know which change saved the memory.

@@ -6,7 +6,8 @@
 //! # Invariant
 //!
 //! A steady load settles on one layout: a thread is removed, or the links come home, only if that
-//! leaves each thread well below the load at which it was relieved.
+//! leaves each thread well below the load at which it was relieved. The one exception is a lone
+//! network thread with little to do, whose need is tried ever more seldom (`journal/hand-offs.md`).
 
 /// A thread is added above this share of a core, at which a thread's queue begins to grow.
 const FULL: f64 = 0.8;
@@ -14,6 +15,13 @@ const FULL: f64 = 0.8;
 const EASY: f64 = 0.65;
 /// How many reviews in a row must find the load that low before a thread is removed.
 const EASY_REVIEWS: u32 = 10;
+/// The hand-offs to a lone network thread cost about as much as it takes over, so the loads cannot show that
+/// the home thread could do without it. It is removed on trial if it stays below this share of a core.
+const SLIGHT: f64 = 0.5;
+/// That takes so many reviews, and [`LATER_TRIALS`] times as many whenever it is needed again within as many.
+const TRIAL_REVIEWS: u32 = 100;
+const LATER_TRIALS: u32 = 8;
+const MOST_TRIAL_REVIEWS: u32 = 6400;
 
 /// A thread that computes for less of the time that it is busy lacks cores, and not helpers.
 const LEAST_COMPUTING: f64 = 0.5;
@@ -45,6 +53,12 @@ pub struct Autoscaler {
     /// While the links are away: the home thread's part of the whole load when they left.
     home_part_with_links: Option<f64>,
     easy_reviews_for_links: u32,
+    /// The home thread's load at the last review, if it had no help.
+    last_alone: Option<f64>,
+    slight_reviews: u32,
+    reviews_before_trial: u32,
+    /// How many reviews are left until a trial has succeeded.
+    trial_reviews: u32,
 }
 
 impl Autoscaler {
@@ -55,12 +69,17 @@ impl Autoscaler {
             easy_reviews: 0,
             home_part_with_links: None,
             easy_reviews_for_links: 0,
+            last_alone: None,
+            slight_reviews: 0,
+            reviews_before_trial: TRIAL_REVIEWS,
+            trial_reviews: 0,
         }
     }
 
     pub fn review(&mut self, load: Load) -> Layout {
         self.review_links(load);
         self.review_threads(load);
+        self.review_trial(load);
         self.home_part_with_links.take_if(|_| self.engaged == 0);
         Layout {
             network_threads: self.engaged,
@@ -83,10 +102,32 @@ impl Autoscaler {
     fn review_threads(&mut self, load: Load) {
         let would_be_easy = self.engaged > 0 && load.on_each_of(self.engaged - 1) < EASY;
         self.easy_reviews = if would_be_easy { self.easy_reviews + 1 } else { 0 };
-        if load.on_each_of(self.engaged) > FULL {
+        // The first thread is the dearest, so a busy moment is not enough for it.
+        let each = load.on_each_of(self.engaged);
+        let last = std::mem::replace(&mut self.last_alone, (self.engaged == 0).then_some(each));
+        if last.map_or(each, |last| last.midpoint(each).min(each)) > FULL {
             self.engaged = self.most.min(self.engaged + 1);
         } else if self.easy_reviews == EASY_REVIEWS {
             (self.engaged, self.easy_reviews) = (self.engaged - 1, 0);
+        }
+    }
+
+    fn review_trial(&mut self, load: Load) {
+        if self.trial_reviews > 0 {
+            self.trial_reviews -= 1;
+            if self.engaged > 0 {
+                let later = LATER_TRIALS * self.reviews_before_trial;
+                (self.trial_reviews, self.reviews_before_trial) =
+                    (0, later.min(MOST_TRIAL_REVIEWS));
+            } else if self.trial_reviews == 0 {
+                self.reviews_before_trial = TRIAL_REVIEWS;
+            }
+        }
+        let is_slight = self.engaged == 1 && load.network < SLIGHT && load.home < FULL;
+        self.slight_reviews =
+            if is_slight { self.slight_reviews + 1 } else { self.slight_reviews / 2 };
+        if is_slight && self.slight_reviews > self.reviews_before_trial {
+            (self.engaged, self.slight_reviews, self.trial_reviews) = (0, 0, TRIAL_REVIEWS);
         }
     }
 }
@@ -158,6 +199,31 @@ mod tests {
         assert_eq!(last([0.3, 0.5, 0.15]), layout(1, false));
 
         assert_eq!(offer(&mut Autoscaler::new(1), [0.6, 0.9, 0.3])[99], layout(1, false));
+    }
+
+    /// The threads after each review. The home thread has the load `alone`, or 0.6 beside a helper that has 0.35.
+    fn with_dear_hand_offs(alone: impl Fn(usize) -> f64) -> Vec<usize> {
+        let mut autoscaler = Autoscaler::new(3);
+        let review = |number| {
+            let (home, network) =
+                if autoscaler.engaged == 0 { (alone(number), 0.0) } else { (0.6, 0.35) };
+            autoscaler.review(Load { home, network }).network_threads
+        };
+        (0..9000).map(review).collect()
+    }
+
+    #[test]
+    fn a_thread_that_came_for_a_burst_leaves_again_and_none_comes_for_a_busy_moment() {
+        let threads = with_dear_hand_offs(|it| if it < 5 || it % 30 == 0 { 0.95 } else { 0.6 });
+        assert_eq!(threads[..101], [1; 101]);
+        assert!(threads[101..].iter().all(|&it| it == 0));
+    }
+
+    #[test]
+    fn a_thread_that_is_needed_is_missed_for_one_review_and_ever_more_seldom() {
+        let threads = with_dear_hand_offs(|_| 0.9);
+        let missed = Vec::from_iter((0..threads.len()).filter(|&it| threads[it] == 0));
+        assert_eq!(missed, [101, 903, 7305]);
     }
 
     #[test]
