@@ -172,22 +172,25 @@ fn the_alerts_the_dashboard_and_the_guides_name_only_metrics_that_exist() -> Res
         assert!(names.len() > 10, "{file} names hardly any metric");
         missing.extend(names.into_iter().map(|name| (name, guides.contains(&file))));
     }
+    // These have series only during a trouble or for a share group, which `lags` and `shares` stage.
+    let staged = [
+        "open_transaction_seconds",
+        "rebalances_total",
+        "records_in_flight",
+        "dead_letters_waiting",
+    ];
+    missing.retain(|(name, _)| !staged.iter().any(|it| *name == format!("hawser_group_{it}")));
     let authority = hawser_harness::Authority::new()?;
     let with_tls = one_broker().set("tls.certificate", authority.issue("node")?).start()?;
     let copy = one_broker().start()?;
     say(&copy, &format!("mirror create old --from {}", cluster.bootstrap()))?;
     let scraped = wait_until("every metric to be seen", || {
         let nodes = cluster.nodes().iter().chain(with_tls.nodes()).chain(copy.nodes());
-        for (metrics, text) in nodes.filter_map(|it| it.metrics().ok().zip(it.get("/metrics").ok()))
-        {
-            // Some have series only during a trouble. Only a guide may name a histogram as a whole.
-            let is = |name: &str, kind| text.contains(&format!("# TYPE {name} {kind}\n"));
+        for metrics in nodes.filter_map(|node| node.metrics().ok()) {
+            // Only a guide may name a histogram as a whole.
             missing.retain(|(name, is_in_guide)| {
-                let exists = metrics.sum(name).is_some()
-                    || is(name, "gauge")
-                    || is(name, "counter")
-                    || (*is_in_guide && is(name, "histogram"));
-                !exists
+                let is_histogram = metrics.sum(&format!("{name}_bucket")).is_some();
+                metrics.sum(name).is_none() && !(*is_in_guide && is_histogram)
             });
         }
         missing.is_empty()
