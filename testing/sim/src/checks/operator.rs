@@ -42,10 +42,12 @@ impl Checks {
         }
     }
 
-    /// How many of the listed brokers the controllers may have removed in a decision that nobody has heard yet.
-    pub(crate) fn pending_removals(&self) -> usize {
+    /// The listed brokers that the controllers may have removed in a decision that nobody has heard yet.
+    pub(crate) fn pending_removals(&self) -> impl Iterator<Item = NodeId> {
         let brokers = self.cluster().brokers();
-        brokers.filter(|it| self.orders.removals.get(&it.id) == Some(&it.broker_epoch)).count()
+        brokers
+            .filter(|it| self.orders.removals.get(&it.id) == Some(&it.broker_epoch))
+            .map(|it| it.id)
     }
 
     /// A node that did not report may have seen the release of a holder that kept running.

@@ -140,7 +140,9 @@ impl Sim {
     pub(crate) fn have_half_lost_their_copies(&self) -> bool {
         let replaced = self.setup.brokers().filter(|&it| self.has_lost_its_copies(it));
         let listed = self.cluster().brokers().len() - self.cluster().newcomers().len();
-        2 * replaced.count() + self.checks.pending_removals() >= listed
+        // Removing a broker that has lost its copies only lowers the share of such brokers.
+        let removed = self.checks.pending_removals().filter(|&it| !self.has_lost_its_copies(it));
+        2 * replaced.count() + removed.count() >= listed
     }
 
     /// Like [`Self::recover_controllers`], but stops if the command would give up a broker that is not gone.
