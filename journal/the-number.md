@@ -92,7 +92,9 @@ Nothing was lost. The frozen zone was failed over after 1.2 s, but its producers
 - **The requests that "timed out" did not.** The generator counts error codes, and `RequestTimedOut` is what a deposed leader answers after 250 ms for a write that is in doubt. One run with 215 of them had no stall over 0.24 s.
   They come only with shrunk ISRs, and those mostly by the 400, which is one broker's replicas. Where we kept the controller's log, that was a disk marked slow, with writes of 225 ms against its peers' 9. So the hosts staged those faults, and the cluster answered as it should.
 - **The 3,031 is a few connections.** The p99 of each second rose by 0.7 s a second for 13 s, and fell as evenly: a queue that was served at 60% of its rate, and then at three times. That happened twice, each time from a change of leaders on, so on new connections.
-  The busiest producer has 5% of all events, and alone can set the p99. We suspected the narrow first window of `node/socket/first_window.rs`. But through a delay line of 1 to 10 ms, with jitter and these machines' MTU, such a connection carried 7 MB/s from its first second. **The cause is still unknown.**
+  The busiest producer has 5% of all events, and alone can set the p99. We suspected the narrow first window of `node/socket/first_window.rs`. But through a delay line of 1 to 10 ms, with jitter and these machines' MTU, such a connection carried 7 MB/s from its first second.
+- **A later run shows such queues in the machines' tunnels.** On 150 brokers, each generator listed its sockets with over 400 kB queued, once a second. In 198 samples of producers' connections the broker's window was shut in 3. Their bytes had mostly been sent, and the median round trip was 306 ms.
+  Each tunnel is itself a TCP connection. In 68 samples of those, the median had a window of 124 kB and a round trip of 68 ms against a least of 0.4, so it carried 1.7 MB/s. That is less than a busy producer writes. We take the 3,031 for the same, but that run has no such trace.
 - **The bursts of maintenance, 30 s apart, are no checkpoints.** In the block trace they come with 11 to 13 MB of discards, and rounds of holes are 30 s apart. Each file that gets a hole has its index written again, which we take the 12 to 16 MB for. Both are paced, but from 32 MB/s, where that volume had 20 to spare.
 
 ## Wrong guesses
