@@ -2,19 +2,25 @@
 //!
 //! # Invariant
 //!
-//! The batches are contiguous and reach the log's end.
+//! The batches are contiguous and reach the log's end. Just before them come the headers of the last few that have
+//! been forgotten.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser_model::Offset;
-use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::{Batch, BatchHeader};
 
 use crate::prefetch::{prefetch, prefetch_next};
+
+/// A quiet partition's batches each cost several reads of the journal. Java's producer retries up to eight
+/// batches back after a change of leader, which is further than its state remembers.
+const KEPT_HEADERS: usize = 16;
 
 #[derive(Debug)]
 pub struct Tail {
     batches: VecDeque<Batch>,
+    forgotten: VecDeque<BatchHeader>,
     /// Kept apart, since the oldest batch is seldom in the processor's cache.
     start: Offset,
     end: Offset,
@@ -22,7 +28,7 @@ pub struct Tail {
 
 impl Tail {
     pub fn empty_at(end: Offset) -> Self {
-        Self { batches: VecDeque::new(), start: end, end }
+        Self { batches: VecDeque::new(), forgotten: VecDeque::new(), start: end, end }
     }
 
     pub fn start(&self) -> Offset {
@@ -53,6 +59,17 @@ impl Tail {
         let first =
             if range.start >= self.end { self.batches.len() } else { self.place_of(range.start) };
         self.batches.range(first..).take_while(move |batch| batch.header.base < range.end)
+    }
+
+    /// From where on [`Self::headers_within`] has every header.
+    pub fn headers_start(&self) -> Offset {
+        self.forgotten.front().map_or(self.start, |it| it.base)
+    }
+
+    pub fn headers_within(&self, range: Range<Offset>) -> impl Iterator<Item = &BatchHeader> {
+        let Range { start, end } = range;
+        let forgotten = self.forgotten.iter().filter(move |it| it.end() > start && it.base < end);
+        forgotten.chain(self.within(range).map(|it| &it.header))
     }
 
     pub fn newest_first(&self) -> impl Iterator<Item = &Batch> {
@@ -87,6 +104,10 @@ impl Tail {
             && let Some(first) = self.batches.pop_front_if(|first| first.header.end() <= offset)
         {
             self.start = first.header.end();
+            if self.forgotten.len() == KEPT_HEADERS {
+                self.forgotten.pop_front();
+            }
+            self.forgotten.push_back(first.header);
         }
     }
 

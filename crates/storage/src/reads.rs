@@ -4,7 +4,8 @@
 //!
 //! A client's read waits for at most one piece of a search, however many searches there are. While
 //! clients and backfill both have reads waiting, each gets half of the time, and clients take turns.
-//! Every other turn is for a client's read that is no Fetch, since a producer or a whole coordinator waits for that.
+//! Every other one of their turns is for a read that is no Fetch, since a whole coordinator may wait for that.
+//! Ahead of all these, every other job is for a producer that waits for the search of a retry.
 
 mod demand;
 mod group;
@@ -34,6 +35,7 @@ use crate::catalog::Catalog;
 use crate::command::{Completion, FetchPart, Priority};
 use crate::files::Files;
 use crate::pacer::Cost;
+use crate::turn;
 
 pub use self::read::with_corrupt_headers;
 
@@ -45,6 +47,9 @@ pub struct Reads {
     /// One for each Fetch, and for each other read that a client waits for.
     clients: VecDeque<Group>,
     was_last_a_fetch: bool,
+    /// Clients' reads of headers, each for a retry. Their time counts for neither side.
+    retries: Vec<Group>,
+    was_last_a_retry: bool,
     bulk: Group,
     /// The time that clients' reads have taken while bulk reads waited, and the other way round.
     client_time: Duration,
@@ -86,6 +91,7 @@ pub enum Job {
 impl Reads {
     pub fn add(&mut self, read: Read) {
         match read.is_for_client() {
+            true if read.is_of_headers() => self.retries.push(Group::of_one(read)),
             true => self.clients.push_back(Group::of_one(read)),
             false => self.bulk.add(read),
         }
@@ -111,15 +117,15 @@ impl Reads {
             return self.searches.next_piece(catalog, out).map(|it| Job::Search(it.into()));
         }
         self.reads_before_search = self.reads_before_search.saturating_sub(1);
-        let is_bulks_turn = self.bulk_time < self.client_time && self.bulk.choose(may_go);
-        let next =
-            [!self.was_last_a_fetch, self.was_last_a_fetch].into_iter().find_map(|is_fetch| {
-                let is_due = |it: &mut Group| it.is_fetch() == is_fetch && it.choose(may_go);
-                (!is_bulks_turn).then(|| self.clients.iter_mut().position(is_due))?
-            });
-        let mut client = next.and_then(|it| self.clients.remove(it));
-        self.was_last_a_fetch = client.as_ref().map_or(self.was_last_a_fetch, Group::is_fetch);
-        if client.is_none() && !is_bulks_turn && !self.bulk.choose(may_go) {
+        let mut client =
+            (!take(&mut self.was_last_a_retry)).then(|| self.next_retry(may_go)).flatten();
+        if client.is_none() && !(self.bulk_time < self.client_time && self.bulk.choose(may_go)) {
+            client = self.next_client(may_go);
+        }
+        if client.is_none() && !self.bulk.choose(may_go) {
+            client = self.next_retry(may_go);
+        }
+        if client.is_none() && !self.bulk.choose(may_go) {
             // A search need not wait for reads that must wait themselves.
             self.reads_before_search = 0;
             return self.searches.next_piece(catalog, out).map(|it| Job::Search(it.into()));
@@ -127,7 +133,7 @@ impl Reads {
         let group = client.as_mut().unwrap_or(&mut self.bulk);
         let Some(mut round) = group.next_round(catalog, &mut self.cursors, pace.piece_bytes, out)
         else {
-            self.clients.extend(client.filter(|it| it.len() > 0));
+            self.put_back(client);
             return None;
         };
         if pace.is_slow || pace.lacks_operations {
@@ -135,6 +141,40 @@ impl Reads {
         }
         self.read_ahead.begin_job(pace);
         Some(Job::Read { round, client, read_ahead: take(&mut self.read_ahead) })
+    }
+
+    fn next_client(
+        &mut self,
+        may_go: &mut impl FnMut(ReplicaId, Priority) -> bool,
+    ) -> Option<Group> {
+        let next =
+            [!self.was_last_a_fetch, self.was_last_a_fetch].into_iter().find_map(|is_fetch| {
+                self.clients
+                    .iter_mut()
+                    .position(|it| it.is_fetch() == is_fetch && it.choose(may_go))
+            })?;
+        self.clients.remove(next).inspect(|it| self.was_last_a_fetch = it.is_fetch())
+    }
+
+    /// The one with the least left to read. If they took turns, each would find that the indexes which it had read
+    /// had left the cache.
+    fn next_retry(
+        &mut self,
+        may_go: &mut impl FnMut(ReplicaId, Priority) -> bool,
+    ) -> Option<Group> {
+        let ready = self.retries.iter_mut().enumerate();
+        let (_, next) = ready
+            .filter_map(|(at, it)| it.choose(may_go).then(|| (it.offsets_left(), at)))
+            .min()?;
+        self.was_last_a_retry = true;
+        Some(self.retries.remove(next))
+    }
+
+    fn put_back(&mut self, client: Option<Group>) {
+        match client.filter(|it| it.len() > 0) {
+            Some(group) if group.is_of_headers() => self.retries.push(group),
+            other => self.clients.extend(other),
+        }
     }
 
     /// Comes before [`Self::finish`]. `device_bytes` are those that the page cache lacked.
@@ -162,20 +202,23 @@ impl Reads {
             }
             Job::Search(piece) => {
                 self.searches.finish(*piece, catalog, out);
-                self.reads_before_search = self.clients.len() + self.bulk.len();
+                self.reads_before_search =
+                    self.clients.len() + self.retries.len() + self.bulk.len();
                 return;
             }
         };
-        let (own_time, others) = match client {
-            Some(_) => (&mut self.client_time, self.bulk.len()),
-            None => (&mut self.bulk_time, self.clients.len()),
+        let (own_time, others_time, others) = match client {
+            Some(_) => (&mut self.client_time, self.bulk_time, self.bulk.len()),
+            None => (&mut self.bulk_time, self.client_time, self.clients.len()),
         };
-        if others > 0 {
-            *own_time += took.max(QUICKEST_READ);
+        if others > 0 && !self.was_last_a_retry {
+            // While the pacer holds the others back, they save up no time with which to shut this side out later.
+            let most = others_time + took.max(turn::LONGEST);
+            *own_time = most.min(*own_time + took.max(QUICKEST_READ));
         }
         let group = client.as_mut().unwrap_or(&mut self.bulk);
         group.finish(round, took, catalog, &mut self.cursors, out);
-        self.clients.extend(client.filter(|it| it.len() > 0));
+        self.put_back(client);
     }
 }
 

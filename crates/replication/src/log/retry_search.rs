@@ -23,8 +23,9 @@ use super::Log;
 use super::producers::is_original;
 use crate::producer_state::Verdict;
 
-/// The first window has what is in memory, within these numbers of offsets. A window is read from its
-/// start, perhaps one segment at a time, and most originals are near its end. So it must begin small.
+/// The first window has the headers that are in memory, up to the larger number of offsets, or else the smaller
+/// number. A window is read from its start, perhaps one segment at a time, and most originals are near its end.
+/// So it must begin small.
 const SMALLEST_FIRST_WINDOW: u64 = 16;
 const LARGEST_FIRST_WINDOW: u64 = 1024;
 /// Each window is twice the last, or large enough for about so many batches, since each costs a seek.
@@ -55,9 +56,13 @@ impl Log {
         let began_after = self.last_state(stamp.id).and_then(|it| it.latest_batch());
         let latest = base.or(began_after);
         let (floor, end) = (base.unwrap_or_default(), latest.map_or(self.end(), |it| it + 1));
-        let [earliest, last] =
-            [LARGEST_FIRST_WINDOW, SMALLEST_FIRST_WINDOW].map(|it| before(end, it));
-        let window = self.tail.start().clamp(earliest, last).max(floor)..end;
+        // What the log has given up is not found, even if its header is still at hand.
+        let in_memory = self.tail.headers_start().max(self.earliest().min(self.tail.start()));
+        let start = match in_memory < end {
+            true => in_memory.max(before(end, LARGEST_FIRST_WINDOW)),
+            false => before(end, SMALLEST_FIRST_WINDOW),
+        };
+        let window = start.max(floor)..end;
         let mut search = RetrySearch {
             stamp,
             floor,
@@ -70,8 +75,8 @@ impl Log {
             began_after,
             shortcut: None,
         };
-        if let Some(batches) = self.in_memory(search.window.clone()) {
-            search.take(batches.map(|batch| &batch.header), end);
+        if search.window.start >= in_memory {
+            search.take(self.tail.headers_within(search.window.clone()), end);
         }
         search
     }

@@ -74,6 +74,14 @@ impl Group {
         self.allowance.is_some()
     }
 
+    pub fn is_of_headers(&self) -> bool {
+        self.reads.iter().all(Read::is_of_headers)
+    }
+
+    pub fn offsets_left(&self) -> u64 {
+        self.reads.iter().map(Read::offsets_left).sum()
+    }
+
     pub fn len(&self) -> usize {
         self.reads.len()
     }

@@ -104,6 +104,14 @@ impl Read {
         self.priority() == Priority::Client
     }
 
+    pub(super) fn is_of_headers(&self) -> bool {
+        matches!(self.wanted, Wanted::Headers(_))
+    }
+
+    pub(super) fn offsets_left(&self) -> u64 {
+        self.range.end.get().saturating_sub(self.reached.get())
+    }
+
     pub(super) fn priority(&self) -> Priority {
         match self.wanted {
             Wanted::Batches { priority, .. } | Wanted::Headers(priority) => priority,

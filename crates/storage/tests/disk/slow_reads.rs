@@ -105,6 +105,29 @@ fn the_search_for_a_retry_does_not_wait_for_every_consumers_turn() {
     assert!(place.is_some_and(|it| it <= 1), "{place:?}");
 }
 
+#[test]
+fn searches_for_retries_go_shortest_first_and_leave_every_other_turn_to_the_rest() {
+    let mut rig = with_a_segment();
+    let (replica_id, max_bytes) = (REPLICA, 10_000);
+    for (id, priority) in [(0, Priority::Repair), (1, Priority::Client)] {
+        let range = offsets(0..200);
+        rig.submit(Command::Read { id: ReadId(id), replica_id, range, max_bytes, priority });
+    }
+    for (id, from) in [(2, 150), (3, 180), (4, 195)] {
+        let (range, priority) = (offsets(from..200), Priority::Client);
+        rig.submit(Command::ReadHeaders { id: ReadId(id), replica_id, range, priority });
+    }
+    rig.heard.clear();
+
+    while rig.work(WorkQueue::Reads) {}
+
+    let answered = rig.heard.iter().filter_map(|it| match it {
+        Completion::Read { id, .. } | Completion::ReadHeaders { id, .. } => Some(id.0),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(answered), [4, 1, 3, 0, 2]);
+}
+
 /// What the search for an old retry does. See `journal/bugs/slow-disks-still-stall-a-partition.md`.
 #[test]
 #[should_panic = "operations of 100 ms"]

@@ -396,6 +396,8 @@ fn a_write_whose_search_of_the_log_outlasts_an_abort_opens_no_transaction() {
     let (mut sim, mut truck) = transactions::truck(Protocol::V1);
     truck.begin(&mut sim);
     truck.write(&mut sim, "in doubt").unwrap();
+    // These push its header out of memory.
+    (0..20).for_each(|it| _ = sim.write(&Parcel::plain(truck.scans, &format!("plain {it}"))));
     sim.run_for(seconds(5));
     let leader = sim.leader(truck.scans).unwrap();
     let (abandoned, disk) = (sim.open(leader), sim.disk_holding(truck.scans, leader));
@@ -415,7 +417,7 @@ fn a_write_whose_search_of_the_log_outlasts_an_abort_opens_no_transaction() {
     sim.drive(disk).pace = pace;
     _ = sim.receipt(&late);
 
-    assert_eq!(truck.bounds(&mut sim), [2, 2], "a transaction was opened after its marker");
+    assert_eq!(truck.bounds(&mut sim), [22, 22], "a transaction was opened after its marker");
 }
 
 #[test]

@@ -128,7 +128,7 @@ fn a_retry_that_needs_its_append_time_is_answered_although_each_read_outlasts_it
     sim.write(&scan);
     (0..5).for_each(|_| _ = sim.write(&truck.pack("later")));
     let mut other = sim.sender(scans);
-    write_history(&mut sim, &mut other, 10);
+    write_history(&mut sim, &mut other, 30);
     let (disk, target) = (sim.disk_holding(scans, A), sim.target(scans));
     let request = requests::produce(&[(&target, &scan.batch)], seconds(1));
     let retry = |()| {
@@ -169,8 +169,17 @@ fn retry_slowly<const N: usize>(sim: &mut Sim, scan: &Parcel) -> [Result<u64, Er
 fn a_retry_of_a_recent_batch_does_not_wait_for_hundreds_of_older_segments_to_be_read() {
     let (mut sim, sent) = with_many_segments();
 
-    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Err(ErrorCode::RequestTimedOut)]);
-    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Ok(292)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[276]), [Err(ErrorCode::RequestTimedOut)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[276]), [Ok(276)]);
+}
+
+#[test]
+fn a_retry_of_one_of_a_partitions_last_batches_needs_no_read_although_they_have_left_memory() {
+    let (mut sim, sent) = with_many_segments();
+
+    for recent in [292, 284] {
+        assert_eq!(retry_slowly(&mut sim, &sent[recent]), [Ok(recent as u64)]);
+    }
 }
 
 #[test]
@@ -192,21 +201,21 @@ fn a_search_that_began_later_does_not_take_the_place_of_one_that_has_come_furthe
 #[test]
 fn a_search_that_is_left_over_from_an_earlier_batch_holds_up_no_later_one() {
     let (mut sim, sent) = with_many_segments();
-    assert_eq!(retry_slowly(&mut sim, &sent[291]), [Err(ErrorCode::RequestTimedOut)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[275]), [Err(ErrorCode::RequestTimedOut)]);
 
-    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Err(ErrorCode::RequestTimedOut)]);
-    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Ok(292)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[276]), [Err(ErrorCode::RequestTimedOut)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[276]), [Ok(276)]);
 }
 
 #[test]
 fn a_search_is_not_taken_up_in_a_later_leader_epoch() {
     let (mut sim, sent) = with_many_segments();
-    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Err(ErrorCode::RequestTimedOut)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[276]), [Err(ErrorCode::RequestTimedOut)]);
 
-    crate::late_requests::lead_elsewhere(&mut sim, sent[292].partition, |_| {});
+    crate::late_requests::lead_elsewhere(&mut sim, sent[276].partition, |_| {});
 
-    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Err(ErrorCode::RequestTimedOut)]);
-    assert_eq!(retry_slowly(&mut sim, &sent[292]), [Ok(292)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[276]), [Err(ErrorCode::RequestTimedOut)]);
+    assert_eq!(retry_slowly(&mut sim, &sent[276]), [Ok(276)]);
 }
 
 #[test]
