@@ -47,7 +47,7 @@ pub struct Reads {
     /// One for each Fetch, and for each other read that a client waits for.
     clients: VecDeque<Group>,
     was_last_a_fetch: bool,
-    /// Clients' reads of headers, each for a retry. Their time counts for neither side.
+    /// Clients' [lookups](Read::is_lookup), which are nearly all for retries. Their time counts for neither side.
     retries: Vec<Group>,
     was_last_a_retry: bool,
     bulk: Group,
@@ -91,7 +91,7 @@ pub enum Job {
 impl Reads {
     pub fn add(&mut self, read: Read) {
         match read.is_for_client() {
-            true if read.is_of_headers() => self.retries.push(Group::of_one(read)),
+            true if read.is_lookup() => self.retries.push(Group::of_one(read)),
             true => self.clients.push_back(Group::of_one(read)),
             false => self.bulk.add(read),
         }
@@ -172,7 +172,7 @@ impl Reads {
 
     fn put_back(&mut self, client: Option<Group>) {
         match client.filter(|it| it.len() > 0) {
-            Some(group) if group.is_of_headers() => self.retries.push(group),
+            Some(group) if group.is_lookup() => self.retries.push(group),
             other => self.clients.extend(other),
         }
     }

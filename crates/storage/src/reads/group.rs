@@ -74,8 +74,8 @@ impl Group {
         self.allowance.is_some()
     }
 
-    pub fn is_of_headers(&self) -> bool {
-        self.reads.iter().all(Read::is_of_headers)
+    pub fn is_lookup(&self) -> bool {
+        !self.is_fetch() && self.reads.iter().all(Read::is_lookup)
     }
 
     pub fn offsets_left(&self) -> u64 {

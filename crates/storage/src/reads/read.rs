@@ -104,8 +104,9 @@ impl Read {
         self.priority() == Priority::Client
     }
 
-    pub(super) fn is_of_headers(&self) -> bool {
-        matches!(self.wanted, Wanted::Headers(_))
+    /// Whether it is for headers, or for the batch at one offset, as a retry needs for its append time.
+    pub(super) fn is_lookup(&self) -> bool {
+        matches!(self.wanted, Wanted::Headers(_) | Wanted::Batches { max_bytes: 1, .. })
     }
 
     pub(super) fn offsets_left(&self) -> u64 {

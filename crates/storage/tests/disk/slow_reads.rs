@@ -113,10 +113,13 @@ fn searches_for_retries_go_shortest_first_and_leave_every_other_turn_to_the_rest
         let range = offsets(0..200);
         rig.submit(Command::Read { id: ReadId(id), replica_id, range, max_bytes, priority });
     }
-    for (id, from) in [(2, 150), (3, 180), (4, 195)] {
-        let (range, priority) = (offsets(from..200), Priority::Client);
+    let priority = Priority::Client;
+    for (id, from) in [(2, 150), (3, 180)] {
+        let range = offsets(from..200);
         rig.submit(Command::ReadHeaders { id: ReadId(id), replica_id, range, priority });
     }
+    let (id, range) = (ReadId(4), offsets(195..196));
+    rig.submit(Command::Read { id, replica_id, range, max_bytes: 1, priority });
     rig.heard.clear();
 
     while rig.work(WorkQueue::Reads) {}
