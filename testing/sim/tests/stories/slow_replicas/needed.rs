@@ -8,7 +8,9 @@ const VERY_SLOW: Pace = Pace::Slow(millis(720));
 
 #[test]
 fn a_marked_disk_that_would_count_as_stalled_still_stands_in_for_a_dead_broker() {
-    let mut fleet = Fleet::new(3);
+    // At this pace the usual tiny journal files fill sooner than their checkpoints can be written.
+    let setup = Setup { storage: hawser_storage::Options::default(), ..Setup::default() };
+    let mut fleet = Fleet::with(setup, Sim::story_seed(), &[]);
     fleet.pace_disks(C, SLOW);
     fleet.does_without(C);
     fleet.pace_disks(C, VERY_SLOW);
