@@ -69,7 +69,7 @@ This admits nothing that was refused before: a late copy dies with its connectio
 
 | when | what is closed |
 |---|---|
-| aiokafka, kafka-python 3, Java or franz-go has changed configs, or has been refused a change of the metadata | At every other broker, the connections with its user, client id and address that have neither produced nor fetched. The answer waits for those brokers' pongs, for 0.5 s at most |
+| aiokafka, kafka-python 3, Java or franz-go has changed configs, or has been refused a change of the metadata | At every other broker, the connections with its user, client id and address that have [served no producer, consumer or member](bugs/closing-ahead-ended-share-sessions.md). The answer waits for those brokers' pongs, for 0.5 s at most |
 | A librdkafka client that is no member commits an offset | The connection that last committed it, if that has the same user and client id, and has only ever rewound |
 
 | without a fault, on a busy machine | before | now |

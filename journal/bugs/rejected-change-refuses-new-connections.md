@@ -9,6 +9,6 @@ So every new connection looked older than that change, and was refused, until so
 
 **Fix.** Only a change that made a record refuses an older connection. Any other has it probed.
 
-**Cost.** Behind a proxy, a late change passes if the only change since was rejected or changed nothing. Publishing an empty change would cure that, and was not tried.
+**Cost.** Behind a proxy, a late change passes if the only change since was rejected or changed nothing. Publishing an empty change [has since cured that](late-change-passes-a-rival-that-changed-nothing.md).
 
 **Tests.** That one, unchanged, and `a_change_that_made_no_record_has_a_new_connection_probed_and_not_refused`.
