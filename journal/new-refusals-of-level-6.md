@@ -26,7 +26,7 @@ It comes from reading the diff of the broker, the coordinators, the controller a
 |---|---|
 | A producer's first batch in each partition [under a new login](bugs/anothers-due-sequence-lets-a-later-batch-in.md) | `NOT_LEADER_OR_FOLLOWER`, once |
 | A write while [a move ends, or an only replica stops](bugs/planned-change-of-leader-doubles-records.md). It used to be left in doubt | `NOT_LEADER_OR_FOLLOWER`, after up to 100 ms |
-| A move to a broker whose disks are all slow, which repair would undo | an error in its result |
+| A move to a slow disk, or to a broker that has only such disks, which repair would undo | `KAFKA_STORAGE_ERROR`, `INVALID_REPLICA_ASSIGNMENT` |
 | A preferred election of [a slow replica](slow-replicas.md) | `PREFERRED_LEADER_NOT_AVAILABLE` |
 | An unclean election of a tiered partition, after a restore of the controllers | `ELIGIBLE_LEADERS_NOT_AVAILABLE` |
 | Creating a topic named `__replaced.*`, or one that a reversed mirror is about to create | `INVALID_TOPIC_EXCEPTION`, `TOPIC_ALREADY_EXISTS` |

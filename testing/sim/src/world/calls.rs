@@ -200,6 +200,11 @@ impl Sim {
         self.is_connected(connection.ends)
     }
 
+    /// Its client hears of a closure up to a packet's delay later.
+    pub fn is_open_at_broker(&self, connection: &Connection) -> bool {
+        self.has_session(connection.ends)
+    }
+
     /// The connection's last request must have been answered.
     pub fn begin_on<R: Call>(&mut self, on: &Connection, request: &R, version: i16) -> Pending {
         on.pending.0.take();

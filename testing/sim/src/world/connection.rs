@@ -158,6 +158,11 @@ impl Sim {
         self.connections.sockets.contains_key(&ends)
     }
 
+    pub(crate) fn has_session(&self, ends: (ClientId, NodeId)) -> bool {
+        let socket = self.connections.sockets.get(&ends);
+        socket.and_then(|it| self.connections.sessions.get(&it.id)).is_some_and(|it| !it.closed)
+    }
+
     pub(crate) fn disconnect(&mut self, (client, node): (ClientId, NodeId)) {
         if let Some(socket) = self.connections.sockets.get(&(client, node)) {
             self.hang_up(client, node, socket.id);

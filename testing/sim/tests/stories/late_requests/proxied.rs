@@ -109,7 +109,7 @@ fn aiokafkas_other_idle_connections_are_closed_before_its_change_of_configs_is_a
     sim.request_on(&changer, &AlterConfigsRequest::default().with_resources(none), 1).unwrap();
 
     assert_eq!(
-        [idle, changer, reader, stranger].map(|it| sim.is_open(&it)),
+        [idle, changer, reader, stranger].map(|it| sim.is_open_at_broker(&it)),
         [false, true, true, true]
     );
 }
@@ -129,7 +129,7 @@ fn a_change_of_configs_or_a_refusal_closes_the_other_connections_of_a_client_tha
 
             assert_eq!(set(&mut sim, &pool[0], scans, BRIEF).is_err(), is_refused);
 
-            let is_open = [1, 2].map(|it| sim.is_open(&pool[it]));
+            let is_open = [1, 2].map(|it| sim.is_open_at_broker(&pool[it]));
             assert_eq!(is_open, [software == "sarama"; 2], "{software}, refused: {is_refused}");
         }
     }
@@ -144,7 +144,7 @@ fn a_change_of_configs_closes_no_connection_of_a_member() {
 
     set(&mut sim, &admin, scans, WEEK).unwrap();
 
-    assert!(sim.is_open(&member));
+    assert!(sim.is_open_at_broker(&member));
 }
 
 /// Neither is closed ahead, which would spare a late request its judgement.
