@@ -7,7 +7,7 @@
 
 use hawser_model::dynamic::{DynamicSetting, Values};
 use hawser_model::metadata::Cluster;
-use hawser_model::share::ShareSettings;
+use hawser_model::share::{COPY_DEAD_LETTERS, DEAD_LETTER_TOPIC, ShareSettings};
 use hawser_model::{Map, Offset, PartitionId};
 use hawser_protocol::peer::admin::Edit;
 
@@ -56,7 +56,10 @@ pub fn config_edits(
         Some((name.clone(), DynamicSetting::named(true, name).ok()?.parse(name, value).ok()?))
     }));
     let edit = |name: &str| {
-        if !source.contains_key(name) {
+        // An operator may have set these for a member that is about to join, and letters would go with them.
+        if matches!(name, DEAD_LETTER_TOPIC | COPY_DEAD_LETTERS) && here.contains_key(name) {
+            return None;
+        } else if !source.contains_key(name) {
             return here.contains_key(name).then_some(Edit::Delete);
         }
         let value = parsed.get(name).filter(|_| settings.check(name, &parsed).is_ok())?;
@@ -88,14 +91,26 @@ mod tests {
         let here = values(&[
             (RENEW, "false"),
             (LOCK_DURATION, "15000"),
-            (DEAD_LETTER_TOPIC, "dlq.old"),
+            (ISOLATION_LEVEL, "read_committed"),
             (hawser_model::dynamic::SESSION_TIMEOUT, "50000"),
         ]);
 
         let edits = config_edits(&ShareSettings::default(), &source, &here);
 
         let set = (RESET.to_owned(), Edit::Set("earliest".into()));
-        assert_eq!(edits, [(DEAD_LETTER_TOPIC.to_owned(), Edit::Delete), set]);
+        assert_eq!(edits, [set, (ISOLATION_LEVEL.to_owned(), Edit::Delete)]);
+    }
+
+    #[test]
+    fn a_mirror_gives_a_group_dead_letters_and_never_takes_them_away() {
+        let letters = |topic: &str, copies: &str| {
+            let pairs = [(DEAD_LETTER_TOPIC, topic), (COPY_DEAD_LETTERS, copies)];
+            Values::from(pairs.map(|it| (it.0.to_owned(), it.1.to_owned())))
+        };
+        let edits = |source, here| config_edits(&ShareSettings::default(), &source, &here).len();
+        assert_eq!(edits(letters("dlq.jobs", "true"), Values::new()), 2);
+        assert_eq!(edits(Values::new(), letters("dlq.jobs", "true")), 0);
+        assert_eq!(edits(letters("dlq.other", "false"), letters("dlq.jobs", "true")), 0);
     }
 
     #[test]
