@@ -98,7 +98,7 @@ A trace on a loop device shows why the first may be worse: a commit into a new f
 | 11 | 11 to 26 | 8 to 9 |
 | 13 | 61 to 62 | 9 |
 
-**On the real row it changed nothing:** a second quiet run, with the larger commits, had the same p99 of 142, all from the first minute. That cause is untraced. The first moves of the balancer, and the burst below, are our suspects.
+**On the real row it changed nothing:** a second quiet run, with the larger commits, had the same p99 of 142, all from the first minute. We suspected the balancer, but [the spacing kept being dropped](bugs/spacing-is-dropped-while-its-queue-drains.md).
 Checkpoints and indexes were 3% of the bytes.
 On a capped volume of a separate machine, at 170,000 a second, maintenance wrote 12 to 16 MB within one second of each 30. That second had a p99 of 354, and the others 40 to 60. **A job is charged to the budget only after it has run,** so a large checkpoint is not spread out. That was a wrong reading: [the burst is a round of holes](the-number.md#the-stalls-read-again).
 

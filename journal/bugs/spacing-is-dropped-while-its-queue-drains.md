@@ -9,4 +9,15 @@ So the trial failed, the spacing was dropped, and operations ran out again, ever
 
 **Fix.** A trial is repeated while its stalls are falling.
 
+**On real volumes** this was the cloud row's bad first minute, in which new files take ten operations for a commit. One build ran on a quiet machine for 45 s, once with the fix switched off and once with it on:
+
+    hawser-bench speed fleet --device cloud --systems hawser --rate 190000 --warm-up 3 --seconds 45 --retention 45 --data /dev/shm
+
+| the p99 of each second, ms | |
+|---|---|
+| without | 74 to 203 in all |
+| with | 17 to 19 in 39 of them, 27 to 54 in three, and **124 to 188 in the last three** |
+
+Those last three are untraced. Retention begins to delete then, and the spacing had not changed. The journal's own model of a cloud volume never showed the fault, even with checkpoints and the scrub in it.
+
 **Test.** `sorting_gives_way_when_writes_need_nearly_all_the_bandwidth_but_never_starves` in `storage/pacer/tests/steady.rs`.
