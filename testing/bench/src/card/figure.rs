@@ -24,8 +24,6 @@ pub enum Figure {
     Read,
     /// Microseconds of all nodes' processes for an event.
     Cpu,
-    /// The same for the whole machine, kernel threads included, less the generator.
-    All,
     /// Written to the devices, for each byte of an event on each replica.
     Bytes,
     /// Operations of the devices, for each MB of events on each replica.

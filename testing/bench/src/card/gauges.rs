@@ -15,13 +15,11 @@ use crate::admin::REPLICAS;
 use crate::backfill::census;
 use crate::generator::{Shared, expired_events};
 use crate::host::{DeviceCounts, MachineTime, files_under};
-use crate::usage::cpu_seconds;
 
 /// The counters at one moment.
 struct Reading {
     at: Instant,
     machine: MachineTime,
-    generator_seconds: f64,
     devices: Vec<DeviceCounts>,
     stored_gigabytes: f64,
 }
@@ -48,11 +46,8 @@ pub fn watch(shared: &Shared, dir: &Path, devices: &[PathBuf], time: Duration) -
 
     let events = |gigabytes: f64| gigabytes * 1e9 / shared.load.event_bytes as f64;
     let gigabytes = last.stored_gigabytes - first.stored_gigabytes;
-    let busy = last.machine.busy_seconds - first.machine.busy_seconds;
-    let others = busy - (last.generator_seconds - first.generator_seconds);
     let deleted = late.saturating_sub(early) as f64 / events(last.stored_gigabytes - written);
     let mut figures = Figures::from([
-        (Figure::All, others * 1e6 / events(gigabytes)),
         (Figure::Stolen, 100.0 * last.machine.stolen_since(&first.machine)),
         (Figure::Deleted, 100.0 * deleted),
     ]);
@@ -74,7 +69,6 @@ impl Reading {
         Ok(Self {
             at: Instant::now(),
             machine: MachineTime::now()?,
-            generator_seconds: cpu_seconds(std::process::id()).unwrap_or_default(),
             devices: devices.iter().map(|it| DeviceCounts::under(it)).collect::<Result<_>>()?,
             stored_gigabytes: shared.gigabytes_acknowledged(),
         })
