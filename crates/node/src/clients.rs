@@ -13,6 +13,7 @@ mod connection_limits;
 mod decode;
 mod frames;
 mod gate;
+mod lobby;
 mod login;
 mod new_producers;
 mod own_calls;
@@ -34,6 +35,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 pub use self::answers::Outbox;
 use self::budget::Budget;
@@ -41,6 +43,7 @@ use self::connection::Connection;
 use self::connection_limits::{ConnectionLimits, ConnectionPermit};
 use self::decode::Decoder;
 use self::gate::Gate;
+use self::lobby::Lobby;
 use self::new_producers::NewProducerLimiter;
 use self::pipeline::Pipeline;
 use self::quotas::Limiter;
@@ -65,6 +68,7 @@ pub struct Clients {
     /// The same, with what has been set at run time.
     dynamic_limits: Arc<RwLock<ClientLimits>>,
     io_threads: Arc<IoThreads>,
+    lobby: Lobby,
     budget: Budget,
     /// For frames that will pass the admission queue, since those that wait there may hold all of `budget`.
     overtaking_budget: Budget,
@@ -105,6 +109,7 @@ impl Clients {
             dynamic_limits: Arc::new(limits.clone().into()),
             limits,
             io_threads,
+            lobby: Lobby::new(),
             budget,
             overtaking_budget,
             shares: Shares::new(),
@@ -152,26 +157,34 @@ impl Clients {
             let Some(permit) = limits.admit(client, spare_files(), &eviction_pool).await else {
                 continue;
             };
-            self.io_threads.spawn(
-                Served::Client(id.0),
-                Arc::clone(&self).serve(
-                    id,
-                    (stream, Arc::clone(&listener)),
-                    permit,
-                    eviction_pool.enter(client),
-                ),
+            let pipeline = Arc::new(Pipeline::of(Presence::of(&stream)));
+            let is_costly = listener.tls.is_some() || listener.anonymous.is_none();
+            let lobby = is_costly.then(|| self.lobby.enter(&pipeline.stay, Instant::now()));
+            let (served, watched) = (Served::Client(id.0), Arc::clone(&pipeline));
+            let serving = Arc::clone(&self).serve(
+                (id, pipeline),
+                (stream, Arc::clone(&listener)),
+                permit,
+                eviction_pool.enter(client),
             );
+            match lobby.flatten() {
+                Some(thread) => {
+                    let stays = move || watched.stay.lasts();
+                    self.io_threads.spawn_by_way_of((&thread, stays), served, serving);
+                }
+                None => self.io_threads.spawn(served, serving),
+            }
         }
     }
 
     async fn serve(
         self: Arc<Self>,
-        id: ConnectionId,
+        (id, pipeline): (ConnectionId, Arc<Pipeline>),
         (stream, listener): (Socket, Arc<Listener>),
         permit: ConnectionPermit,
         (pool_entry, eviction): (PoolEntry, Eviction),
     ) {
-        let (client, pipeline) = (permit.client, Arc::new(Pipeline::of(Presence::of(&stream))));
+        let client = permit.client;
         self.pipelines.write().insert(id, Arc::clone(&pipeline));
 
         let pool_entry = Mutex::new(Some(pool_entry));

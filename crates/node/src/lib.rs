@@ -15,6 +15,7 @@
 //! | `decode` | requests that are too costly to decode on a thread that serves connections |
 //! | `helper` | the hashing of passwords, the lookup of host names, snapshots of the metadata, and other rare work that blocks |
 //! | `handshakes`, `peer-handshakes`, `certificates` | the TLS handshakes of clients and of the peer port, and the reloading of TLS files |
+//! | `lobby` | the handshakes and logins of a crowd of new clients instead, at a lower priority |
 //! | `jwks` | fetches the keys that sign OAuth tokens |
 //! | `journal-N`, `maintenance-N`, `reads-N` | the work queues of disk N |
 //! | `tiering`, `object-store` | tiered storage's operations, and their requests to the store, if there is one |

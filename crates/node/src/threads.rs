@@ -21,6 +21,7 @@ const SMALL_STACK_BYTES: usize = 512 << 10;
 /// How many tasks run between two polls of the sockets. It is large, so that all the connections
 /// that were ready are served before the next poll.
 const TASKS_PER_ROUND: u32 = 1024;
+const NICENESS: i32 = 10;
 const HASTE_LASTS: Duration = Duration::from_secs(3);
 
 pub fn spawn_small(name: String, work: impl FnOnce() + Send + 'static) -> Result<()> {
@@ -73,10 +74,15 @@ pub fn spawn_event_loop(name: &str) -> Result<Handle> {
     run_apart(name, event_loop()?)
 }
 
-/// Like [`spawn_event_loop`], but while cores are scarce the loop gets a tenth of what any other thread
-/// does. For a while after each signal of `haste`, it gets as much as they do.
+/// Like [`spawn_event_loop`], but while cores are scarce the loop gets a tenth of what any other thread does.
+pub fn spawn_yielding_event_loop(name: &str) -> Result<Handle> {
+    let thread = spawn_event_loop(name)?;
+    thread.spawn(async { rustix::process::nice(NICENESS) });
+    Ok(thread)
+}
+
+/// Like [`spawn_yielding_event_loop`], but for a while after each signal of `haste`, it gets as much as they do.
 pub fn spawn_background_event_loop(name: &str, haste: Arc<Notify>) -> Result<Handle> {
-    const NICENESS: i32 = 10;
     // A thread may raise its niceness but not lower it, so two threads take turns to run the loop.
     let for_haste = Arc::new((event_loop()?, haste, Barrier::new(2)));
     let (handle, for_leisure) = (for_haste.0.handle().clone(), Arc::clone(&for_haste));

@@ -92,7 +92,12 @@ impl Tls {
     }
 
     /// A client that has left by the time that its hello is read costs no key exchange and no signature.
-    pub async fn accept_client(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {
+    /// If the calling thread `is_apart` from those that carry requests, it shakes hands itself.
+    pub async fn accept_client(
+        &self,
+        stream: Socket,
+        is_apart: bool,
+    ) -> io::Result<server::TlsStream<Socket>> {
         let config = Arc::clone(self.current.read().clients.config());
         let handshake = async move {
             let presence = Presence::of(&stream);
@@ -102,7 +107,8 @@ impl Tls {
             }
             hello.into_stream(config).await
         };
-        shake_hands(&self.handshakes, handshake).await
+        let thread = if is_apart { Handle::current() } else { self.handshakes.clone() };
+        shake_hands(&thread, handshake).await
     }
 
     pub async fn accept_visitor(
@@ -300,7 +306,7 @@ pub mod tests {
             tokio::task::yield_now().await;
         }
 
-        assert!(tls.accept_client(called).await.is_err());
+        assert!(tls.accept_client(called, false).await.is_err());
         assert_eq!(caller.read(&mut [0]).unwrap(), 0);
     }
 

@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 
 use self::driving::Bell;
 use super::gate::Pass;
+use super::lobby::Stay;
 use super::shares::Share;
 use super::unread::{Held, LARGE_BYTES};
 use crate::listings::is_listing;
@@ -35,6 +36,7 @@ pub struct Pipeline {
     bell: Bell,
     share: OnceLock<Arc<Share>>,
     pub presence: Presence,
+    pub stay: Stay,
 }
 
 #[derive(Default)]
