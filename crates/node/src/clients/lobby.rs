@@ -1,6 +1,7 @@
 //! A thread on which a crowd of new clients shakes hands and logs in, with the CPU time that the others leave.
 //!
 //! On the threads that serve requests, each of thousands of logins would stand in line with those requests.
+//! `journal/stampedes-and-replays.md` has the measurements.
 //!
 //! # Invariant
 //!
