@@ -21,10 +21,26 @@ Leaders were evened by count, so after a fifth broker had joined, one still led 
 | bytes copied for a sixth broker, over its share | | 1.02 to 1.22 | the model, ten seeds |
 
 The two scripts, the bytes copied, and the counts of 240 loads below are from 1d225c35, before a broker's count came before its topics. On that commit an outside checker's
-`moves-under-fire`, `disk-moves-under-fire` and `disk-death` passed with one seed each, and a `balance_delay` of 2 s. The scorecard's `join` and `3-to-6` have not been run.
+`moves-under-fire`, `disk-moves-under-fire` and `disk-death` passed with one seed each, and a `balance_delay` of 2 s.
 
 The rebuild's figure is not all the width's: the two builds differ in more, and in the old run the one disk was so loaded that it was marked slow. Eleven disks took part, and with three racks only three could.
 **It has a price:** for those 4 s all devices were at their cap, and the writers' median wait was 92 ms. In the old run it stayed at 8 ms, with 5% over 100 ms for a minute.
+
+### On a machine that ran nothing else
+
+One run each, at `6abfa754`.
+
+| row | figure | aim |
+|---|---|---|
+| `join` | The new broker had 99% of its share, and the p99 was 0.91 of that before. The host stole 46%, which spoils the run | 85%; 1.25 |
+| `2-cores` and `3-to-6`, of 60 s | 172,500 and 278,000 events a second: **1.61 times** | 1.8 |
+| a disk of twelve dies, each capped at 20 MB/s (`repair.py`) | 8 s, against 33 s with `ea781db6` | three times as fast |
+| `kill`, of 60 s, at 141,800 a second | From 2 s later the p99 was 31 ms. The host stole 33% | 100 ms |
+
+**The doubling is not short for want of balance:** the new brokers had 99.7% of their share, and the busiest 1.06 times the mean. An event cost 37 µs of CPU with six brokers, and 31 with three, which alone allows 1.68 times.
+We think that is because each broker has five peers and not two, so its messages carry less, and because twelve brokers' cores and the generator share 16 physical ones. The two were not told apart.
+
+**The rebuild is felt:** during those 8 s the p99 went from 80 to 196 ms, and 16% of the writes took over 100 ms. With `ea781db6` 0.6% did.
 
 ## Where the traffic is kept
 

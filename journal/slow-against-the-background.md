@@ -43,6 +43,17 @@ Six brokers with two disks each, 1,000 writes a second, and a fresh cluster for 
 Thirty simulated minutes of even load, and of equally slow disks, removed no replica. The 58 outside checks of stalls, waits, overload and slowness held.
 A slow leader under 50 MB/s had a longest wait of 0.8 s. A cluster of `ea781db6` that was upgraded and left at level 5 took the faults as that release does: 23% and 2.7%, with no mark, no change of an ISR and no wrong record.
 
+Run again on the code of `51d32b00`, once each, at a load of 35 to 40. From 4 s after the fault began:
+
+| fault | p99 calm, then | over 100 ms |
+|---|---|---|
+| one disk, +200 ms | 21, 26 | 0% |
+| 1% of packets lost, which marks nobody | 31, 40 | 0.7% |
+| 5% lost | 29, 30 | 0.9% |
+| 16 busy loops on its core | 21, 29 | 0% |
+
+A slow leader under 100 MB/s had a longest wait of 1.5 s. With 300 ms added to every link, all the load was taken from the second third on, but one broker of three was out of every ISR by then.
+
 ## What still removes a replica without a fault
 
 - **Overload on a shared core.** Three brokers on one core marked nobody at 40,000 and 80,000 events a second. At 160,000, with a load of 178 on the machine, one took 476 ms against its peers' 59, and was marked.
@@ -77,4 +88,4 @@ Clients that share a user then wait for one hash. A fleet in which each client h
 
 **The aim that the quiet tenant's p99 at most doubles is missed.** The brokers use 1.5 to 1.7 of their two cores before the stampede, and all during it.
 Neither [attempt](results/slow-replicas/paced-handshakes.patch) changed the factor of ten, so both were left out. On a machine of its own, at `16ec5995`, it went from 55 to 1,116 ms with PLAIN, and from 23 to 794 with SCRAM, as the brokers went from 1.5 or 1.8 cores to 1.9. Four replaying readers took it from 18 to 78 there, at 1.85 cores. Those are single runs, and the host stole time in bursts.
-To stay within the spare cores, logins would have to be spread over longer than the clients wait.
+[A later attempt](stampedes-and-replays.md) found the queue. To stay within the spare cores, logins would have to be spread over longer than the clients wait.

@@ -37,6 +37,18 @@ And a writer that waits for less than a commit takes gets no acknowledgement.
 A guess that fails proves nothing, so the log is then read as before: a batch that is not there still costs the whole search, and so does a producer that writes seldom. Those torture seeds have not been run again. **But seed 5 of the variety `sharing`, with eight rounds, stalled so on `4e6f795a`,** in a build of the dev profile at a load average of 60: its producer spent 29.6 s on repeats of old batches, in a topic whose start was being deleted.
 
 **Seen again,** in seed 1799570568002 (`unsorted`), at a load average of 60. A repeat of a batch 14 offsets from the log's end took 30 s, and ended as the disks were healed. So the search was short, and must have waited: each of its pieces
-took turns with up to 64 Fetch requests, in the clients' half of the disk's time. That is inferred, not traced. Reads that are no Fetch now get every other turn.
+took turns with up to 64 Fetch requests, in the clients' half of the disk's time. That was inferred, and giving every other turn to reads that are no Fetch did not cure it: seeds 101 and 103 of `sharing` stalled alike.
 
-**Tests.** `the_search_for_a_retry_does_not_wait_for_every_consumers_turn`. `nor_does_a_retry_of_an_old_one`, which failed before the shortcut. Those in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`. `a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s` is expected to fail.
+**Traced,** with a line in the log for each job of the read thread, and a torture of which every round slows all disks. Seed 101 then failed within three rounds. A job took 200 to 800 ms and found one to three batches.
+
+| in the trace | fix |
+|---|---|
+| A search's first window of 16 offsets took five jobs or more, since a quiet partition's batches each lie in another journal file | A log keeps the headers of the last 16 batches that have left memory. A partition with one producer then needs no search for a retry of up to that many batches back |
+| Each job came 8 to 15 s after the last: eight searches shared a quarter of the thread, and each found its indexes gone from the cache | Searches get every other job, shortest first |
+| No client's read ran for 5.5 s. While the pacer had held backfill back, backfill had saved up that much time | Neither side gets further ahead than one job |
+| With those three, it failed again, and with no search. On a topic whose timestamp type had changed, a retry reads its original for the append time. That read waited for 5 s, and its client for under 2, so each try only added another | It goes with the searches, and is the shortest |
+
+The longest wait for every partition to take a write, in runs of up to eight such rounds: over 30 s before, 21 s to over 30 with the first three, and under 12 s with all, in one run. They were not timed apart.
+The headers take up to 1.2 kB for each replica that has been written to.
+
+**Tests.** `a_retry_of_one_of_a_partitions_last_batches_needs_no_read_although_they_have_left_memory`, `searches_for_retries_go_shortest_first_and_leave_every_other_turn_to_the_rest`. The bound on saved time has none. `the_search_for_a_retry_does_not_wait_for_every_consumers_turn`. `nor_does_a_retry_of_an_old_one`, which failed before the shortcut. Those in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`. `a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s` is expected to fail.
