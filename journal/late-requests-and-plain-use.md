@@ -69,7 +69,7 @@ This admits nothing that was refused before: a late copy dies with its connectio
 
 | when | what is closed |
 |---|---|
-| aiokafka, kafka-python 3, Java or franz-go has changed configs, or has been refused a change of the metadata | At every other broker, the connections with its user, client id and address that have [served no producer, consumer or member](bugs/closing-ahead-ended-share-sessions.md). The answer waits for those brokers' pongs, for 0.5 s at most |
+| aiokafka, Java or franz-go has changed configs, or has been refused a change of the metadata | At every other broker, the connections with its user, client id and address that have [served no producer, consumer or member](bugs/closing-ahead-ended-share-sessions.md). The answer waits for those brokers' pongs, for 0.5 s at most |
 | A librdkafka client that is no member commits an offset | The connection that last committed it, if that has the same user and client id, and has only ever rewound |
 
 | without a fault, on a busy machine | before | now |
@@ -82,11 +82,14 @@ This admits nothing that was refused before: a late copy dies with its connectio
 We first left the other clients out, since we had not found that they notice a closure. A tester then saw their repeats go from one old connection to the next.
 By their source, kafka-python 3 and Java read their idle connections. franz-go does not, but it repeats at once a write that fails, so it gets a reset.
 
-| a lone client's random chores for 80 s, on nine brokers and a busy machine | `6abfa754` | now |
+| a lone client's random chores for 80 s, on nine brokers and a busy machine | `6abfa754` | `3b2a299c` |
 |---|---|---|
 | kafka-python's changes of a retention that raise, and their first repeats | 6 of 40, and 5 of those | 0 of 46 |
 | franz-go's that take over 2 s | 2 of 28, the longest 7.3 s | 0 of 46 |
 | sarama's that raise, and their first repeats | 4 of 40, and all 4 | 8 of 40, and 5 of those |
+
+**kafka-python's part was taken out again.** It shows a request that crosses the closure. A tester's read-only admin client, in another process on the same machine, raised in 61 of 858 rounds against 0 of 839,
+while two others changed the configs of unrelated topics 19 times a second. That harms a bystander, where the refusal harms only the client that makes the change. Java and franz-go showed no error in that test.
 
 sarama cannot be helped. It looks for a reset only when it refreshes its metadata, which a change of configs does not, and repeats none. Closing ahead would fail its harmless changes too.
 Closing a connection right behind its own answer was dropped on paper: the client's next request would race the closure.
@@ -123,7 +126,7 @@ Each timely request has a late twin with the same bytes, on a connection with th
 
 | timely | its late twin | we | expected failure |
 |---|---|---|---|
-| A sarama client lowers, restores and lowers a retention, the last time at another broker | That last request came first, timed out, and was repeated and then reversed | refuse | `a_client_lowers_and_restores_a_retention_at_any_broker` |
+| A sarama or kafka-python client lowers, restores and lowers a retention, the last time at another broker | That last request came first, timed out, and was repeated and then reversed | refuse | `a_client_lowers_and_restores_a_retention_at_any_broker` |
 | A librdkafka admin client's first rewind, on an old connection, of a reader with its client id | A reader's first commit, behind its successor's | refuse | `librdkafkas_admin_client_rewinds_a_reader_that_assigns_itself` |
 | A reader commits after its group's deletion | That commit came first, and brings the offset back | refuse | `a_reader_keeps_its_connection_after_its_groups_deletion` |
 | kafka-python 2 commits at a coordinator that has returned, after it has repeated an EndTxn at another | A further try of that EndTxn | refuse | `kafka_python_2_commits_although_two_transactions_have_spanned_a_move` |

@@ -12,9 +12,9 @@ It comes from reading the diff of the broker, the coordinators, the controller a
 | when | who | what it shows |
 |---|---|---|
 | A change of a topic, config, user, ACL, quota or assignment, or an offset's commit or deletion, [would undo another connection's](one-rule-for-late-requests.md#the-rule). It used to be probed, or taken when repeated | any admin client or consumer | Java and franz-go nothing. The others an error, and the repeat succeeds |
-| The same, with no rival but itself | sarama's lowered retention; librdkafka's first rewind of its own reader; a reader's commit after its group's deletion | [An error](bugs/admin-client-must-repeat-a-change.md), for sarama once on each old connection. librdkafka 2.17 waits up to 10 s |
+| The same, with no rival but itself | sarama's and kafka-python's lowered retention; librdkafka's first rewind of its own reader; a reader's commit after its group's deletion | [An error](bugs/admin-client-must-repeat-a-change.md), for the first two once on each old connection. librdkafka 2.17 waits up to 10 s |
 | A deletion of groups, offsets, topics or all records, on [a connection that has idled](late-requests-and-plain-use.md#a-connection-that-has-idled) for 2 s | Java, franz-go, sarama 1.62; KafkaJS's purge | A reconnection of 0.2 to 0.4 s |
-| Its own program has changed configs, or been refused, at another broker; or has committed an offset that it had rewound | idle admin connections of aiokafka, kafka-python 3, Java, franz-go; librdkafka | Nothing, unless a request crosses the closure |
+| Its own program has changed configs, or been refused, at another broker; or has committed an offset that it had rewound | idle admin connections of aiokafka, Java, franz-go; librdkafka | Java and franz-go nothing. aiokafka raises if a request crosses the closure, also in another process with its user, client id and address |
 | An EndTxn that may be a repeat's first try, at a coordinator that has returned | transactions v1 | Most repeat it. [kafka-python 2 hangs](bugs/kafka-python-2-hangs-at-a-new-coordinator.md), and KafkaJS fails, as it did with an error before |
 | No offsets follow an AddOffsetsToTxn within 3 s | librdkafka | Nothing. It [ends a hang](bugs/librdkafka-hangs-after-a-short-blackout.md) |
 | [Another login has gone past its producer id](bugs/no-login-fences-another.md). It used to be probed | idempotent producers | One reconnection |

@@ -6,7 +6,7 @@ Fixed in part. Each case that is left has [a late twin](../late-requests-and-pla
 
 **How it shows.** The connection is closed, which Java and franz-go meet with a repeat. librdkafka and aiokafka raise an error, and so do the others for some requests. It takes one of these:
 
-- The request [would undo](../one-rule-for-late-requests.md#the-rule) what another connection has done since its own was opened. That can be the same client's: sarama sends a config to any broker, and is refused if it lowers a retention that it has set at another. So is its repeat, once on each old connection.
+- The request [would undo](../one-rule-for-late-requests.md#the-rule) what another connection has done since its own was opened. That can be the same client's: sarama and kafka-python send a config to any broker, and are refused if they lower a retention that they have set at another. So is their repeat, once on each old connection.
   librdkafka's admin client is refused its first rewind of a reader that assigns itself, if its connection is older than the reader's last commit.
 - It is a deletion or an overtaken change, and comes within 4 s of a pause, or as the first request within 130 s of a cut.
 
@@ -14,7 +14,7 @@ Fixed in part. Each case that is left has [a late twin](../late-requests-and-pla
 
 **Fixed: aiokafka's lowered retention, and librdkafka's further rewinds.** Their connections are [closed ahead](../late-requests-and-plain-use.md#closing-ahead), so the request comes on a new one.
 
-**Fixed: a repeat that went from one old connection to the next.** Found by a tester. kafka-python's failed again, and franz-go waited twice as long at each. Their connections, and Java's, are now [closed ahead](../late-requests-and-plain-use.md#closing-ahead) too.
+**Fixed: a repeat that went from one old connection to the next.** Found by a tester. franz-go waited twice as long at each. Its connections, and Java's, are now [closed ahead](../late-requests-and-plain-use.md#closing-ahead) too. For kafka-python that was tried, and failed bystanders.
 
 **Fixed: a change after a lowered retention.** A lone kafka-python client was disconnected in 5 of 40 changes, each time on the connection that had just lowered the retention.
 Such a request names its config twice, so the controller took it for its own twin and forgot its author. Each subject is now noted once.

@@ -6,7 +6,6 @@ import sys
 import threading
 
 from kafka import KafkaAdminClient, KafkaConsumer, KafkaProducer, OffsetAndMetadata, TopicPartition
-from kafka.admin import ConfigResource
 from kafka.errors import KafkaConnectionError, NoError
 
 
@@ -84,9 +83,6 @@ def carry_out(admin: KafkaAdminClient, line: str) -> None:
             offsets = {TopicPartition(topic, 0): OffsetAndMetadata(int(offset), "", -1)}
             [error] = admin.alter_group_offsets(group, offsets).values()
             assert error is NoError, f"{line}: {error}"
-        case ["retain", topic, millis]:
-            results = admin.alter_configs([ConfigResource("TOPIC", topic, {"retention.ms": millis})])
-            assert results == {"topic": {topic: "OK"}}, f"{line}: {results}"
         case _:
             admin.list_groups()
 

@@ -104,7 +104,7 @@ impl Software {
 
     pub fn profile(self, key: ApiKey, version: i16) -> Profile {
         let is_commit = key == ApiKey::OffsetCommit;
-        // For those that send configs to any broker. Their commits go to one.
+        // For those that send configs to any broker, and repeat unseen a request that crosses the closure.
         let is_closed_ahead = !is_commit;
         let is_purge = key == ApiKey::DeleteRecords;
         let none = Profile { repeats_after_error: is_commit, ..Profile::default() };
@@ -141,7 +141,6 @@ impl Software {
             Library::KafkaPython3 => Profile {
                 makes_transaction_errors_fatal: true,
                 repeats_after_error: key == ApiKey::DeleteTopics,
-                is_closed_ahead,
                 ..none
             },
             Library::Java => Profile {

@@ -39,7 +39,7 @@ plays! {
     confluent_kafka(ConfluentKafka): aborts_without_a_flush_in_a_re_created_topic, rewinds_its_own_reader;
     franz_go(FranzGo): ;
     sarama(Sarama): purges_after_idle_spells, deletes_a_group_after_idle_spells;
-    kafka_python(KafkaPython): lowers_and_restores_a_retention;
+    kafka_python(KafkaPython): ;
     kafkajs(KafkaJs): purges_after_idle_spells;
     aiokafka(Aiokafka): lowers_and_restores_a_retention;
 }

@@ -130,7 +130,11 @@ fn a_change_of_configs_or_a_refusal_closes_the_other_connections_of_a_client_tha
             assert_eq!(set(&mut sim, &pool[0], scans, BRIEF).is_err(), is_refused);
 
             let is_open = [1, 2].map(|it| sim.is_open_at_broker(&pool[it]));
-            assert_eq!(is_open, [software == "sarama"; 2], "{software}, refused: {is_refused}");
+            assert_eq!(
+                is_open,
+                [matches!(software, "kafka-python" | "sarama"); 2],
+                "{software}, refused: {is_refused}"
+            );
         }
     }
 }
