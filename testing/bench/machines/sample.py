@@ -24,7 +24,7 @@ ECHO_INTERVAL_S = 0.05
 KEPT_METRICS = re.compile(
     r"hawser_(commit_wait_seconds|disk_fsync_wait_seconds|request_seconds.*Produce|client_requests_delayed"
     r"|(records|bytes)_appended|broker_step|peer_sent|disk_journal_bytes|replicas_backfilling"
-    r"|partitions_(led|under))"
+    r"|partitions_(led|under)|cluster_(partitions_|moves|slow_disk))"
 )
 
 

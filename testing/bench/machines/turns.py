@@ -12,20 +12,17 @@ of Kafka's jars, or `stub`. The first generator's NAME.txt has the figures.
 """
 
 import argparse
-import os
 import shutil
 import subprocess
-import sys
 import tempfile
-import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
 
+from nodes import HTTP, Node, fill_page_cache, running, sleep_until
+
 CONTROLLERS = 3
-FIRST_CONTROLLER = 1001
 RETENTION_S = 45
 # From a turn's start until the load's; beyond the measured part of each rate; after the last one.
 START_S, RATE_SLACK_S, END_S = 22, 4, 12
@@ -64,42 +61,19 @@ class Turn:
         return START_S + self.warm_up_s() * 5 // 4 + measured_s + END_S
 
 
-class Machine:
+class Machine(Node):
     def __init__(self, options: argparse.Namespace) -> None:
-        self.me: str = options.me
-        self.brokers: list[str] = options.brokers.split(",")
         self.generators: list[str] = options.generators.split(",")
-        self.controllers = dict(enumerate(self.generators[:CONTROLLERS], FIRST_CONTROLLER))
-        nodes = dict(enumerate(self.brokers, 1)) | self.controllers
-        self.id = next((id for id, host in nodes.items() if host == self.me), 0)
-        self.is_broker = self.me in self.brokers
+        super().__init__(options.me, options.brokers.split(","), self.generators[:CONTROLLERS])
         self.rack = f"zone-{(self.id - 1) % options.zones}" if options.zones else ""
+        self.pin: list[str] = ["taskset", "-c", options.cores] if options.cores else []
         self.bench: str = options.bench
         self.device: list[str] = ["--device", options.device] if options.device else []
         self.data, self.out = Path(options.data), Path(options.out)
 
-    def bootstrap(self) -> str:
-        return ",".join(f"{it}:9092" for it in self.brokers)
-
-    def voters(self) -> list[str]:
-        return [f"{id}@{host}:9093" for id, host in self.controllers.items()]
-
     def hawser(self, turn: Turn, scratch: Path, log: IO[str]) -> list[str]:
-        config = scratch / "node.toml"
-        config.write_text(
-            f"cluster = 'turns'\nid = {self.id}\ndisks = ['{self.data}']\n"
-            f"roles = ['{'broker' if self.is_broker else 'controller'}']\n"
-            f"controllers = {self.voters()}\n"
-            "security.allow_unauthenticated = true\n"
-            "listen = { kafka = '0.0.0.0:9092', peer = '0.0.0.0:9093', http = '0.0.0.0:9094' }\n"
-            f"advertise = {{ kafka = '{self.me}:9092', peer = '{self.me}:9093' }}\n"
-            + (f"rack = '{self.rack}'\n" if self.rack and self.is_broker else "")
-        )
-        if self.id == FIRST_CONTROLLER:
-            # Builds before feature level 6 lack this command, and need none.
-            init = [turn.program, "init", "--config", str(config)]
-            subprocess.run(init, stdout=log, stderr=log, check=False)
-        return [turn.program, "node", f"--config={config}", *(f"--set={s}" for s in turn.settings)]
+        command = self.set_up(turn.program, [self.data], self.rack, scratch, log)
+        return [*command, *(f"--set={it}" for it in turn.settings)]
 
     def kafka(self, turn: Turn, scratch: Path, log: IO[str]) -> list[str]:
         listener = "PLAINTEXT://{}:9092" if self.is_broker else "CONTROLLER://{}:9093"
@@ -109,7 +83,7 @@ class Machine:
             f"controller.quorum.voters={','.join(self.voters())}",
             "controller.listener.names=CONTROLLER",
             "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT",
-            f"listeners={listener.format(self.me)}",
+            f"listeners={listener.format(self.host)}",
             f"log.dirs={self.data}",
             f"metadata.log.dir={scratch}/metadata",
             "default.replication.factor=3",
@@ -131,9 +105,8 @@ class Machine:
         return (self.kafka if turn.is_kafka() else self.hawser)(turn, scratch, log)
 
     def watchers(self, turn: Turn, pid_file: Path) -> dict[str, list[str]]:
-        http = [] if turn.is_kafka() or turn.program == "stub" else ["localhost:9094"]
-        neighbour = self.brokers[self.id % len(self.brokers)]
-        sample = [sys.executable, str(HERE / "sample.py"), str(pid_file), "9101", neighbour, *http]
+        http = [] if turn.is_kafka() or turn.program == "stub" else [HTTP]
+        sample = self.sampler(pid_file, *http)
         return {"jsonl": sample, "export": [self.bench, "export", str(self.data), str(pid_file)]}
 
     def load(self, turn: Turn) -> list[str]:
@@ -146,7 +119,7 @@ class Machine:
             "hosts": ",".join(f"{it}:9100" for it in self.brokers),
             "generators": len(self.generators),
             "meet": f"{self.generators[0]}:9200",
-            "place": self.generators.index(self.me),
+            "place": self.generators.index(self.host),
             "out": self.out / turn.name,
         }
         given = (f"--{name}={value}" for name, value in options.items())
@@ -163,7 +136,8 @@ class Machine:
             scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
             if self.is_broker or (self.id and turn.program != "stub"):
                 log = output("log")
-                pid = stack.enter_context(running(self.node(turn, scratch, log), log))
+                pin = self.pin if self.is_broker else []
+                pid = stack.enter_context(running(pin + self.node(turn, scratch, log), log))
                 (self.out / "node.pid").write_text(str(pid))
             if self.is_broker:
                 for suffix, command in self.watchers(turn, self.out / "node.pid").items():
@@ -175,32 +149,13 @@ class Machine:
             sleep_until(start + turn.length_s() - RATE_SLACK_S)
 
 
-@contextmanager
-def running(command: list[str], log: IO[str]) -> Iterator[int]:
-    with subprocess.Popen(command, stdout=log, stderr=log) as process:
-        try:
-            yield process.pid
-        finally:
-            process.kill()
-
-
-def fill_page_cache(folder: Path) -> None:
-    """As after hours of work. A VM also pays its host for each page that it touches anew."""
-    with (folder / "ballast").open("ab") as ballast:
-        ballast.truncate(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"))
-    subprocess.run(["cat", folder / "ballast"], stdout=subprocess.DEVNULL, check=True)
-
-
-def sleep_until(moment: float) -> None:
-    time.sleep(max(moment - time.time(), 0))
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name in ("me", "brokers", "generators", "bench", "data", "out"):
         parser.add_argument(f"--{name}", required=True)
     parser.add_argument("--start", type=float, required=True)
     parser.add_argument("--device", help="what the brokers' disks are capped to, such as cloud")
+    parser.add_argument("--cores", help="confines the brokers to these, such as 0-3")
     parser.add_argument("--zones", type=int, help="deals the brokers to so many racks")
     parser.add_argument("turns", type=Turn.parse, nargs="+")
     options = parser.parse_args()
