@@ -17,6 +17,7 @@ import time
 import urllib.request
 import zlib
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 INTERVAL_S = 2
@@ -30,8 +31,9 @@ KEPT_METRICS = re.compile(
 
 class Echo(socketserver.BaseRequestHandler):
     def handle(self) -> None:
-        while byte := self.request.recv(1):
-            self.request.send(byte)
+        with suppress(ConnectionError):
+            while byte := self.request.recv(1):
+                self.request.send(byte)
 
 
 def time_echoes(address: tuple[str, int], times_ms: list[float]) -> None:

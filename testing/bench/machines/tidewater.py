@@ -118,7 +118,7 @@ def main() -> None:
     for name in ("data", "out"):
         parser.add_argument(f"--{name}", type=Path, required=True)
     parser.add_argument("--start", type=int, required=True)
-    parser.add_argument("--disks", type=int, default=12, help="the folders of each broker")
+    parser.add_argument("--disks", type=int, default=2, help="folders on a broker's one device")
     parser.add_argument("spells", type=Spell.parse, nargs="+")
     options = parser.parse_args()
     at = options.start + START_S
