@@ -8,31 +8,26 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [The device's budget misses a bound that the pacer before it kept](budget-misses-the-old-pacers-bounds.md)
-- [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
-- [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
-- [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
-- [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [A restore from a read-only store waits, although the disks have room](restore-waits-at-a-read-only-store.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
-- [One seed in 500 with share groups fails](share-seeds-fail.md)
 - [After very slow commits, the queue of writes stays long for over 30 s](slow-commits-leave-a-long-queue.md)
 - [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
-- [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
-- [Admin calls time out if clients cannot reach the lowest broker, though the nodes can](unreachable-broker-is-named-as-controller.md)
 
 ## Not fixed: no bug, or beyond any cure
 
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [aiokafka's consumer hangs if it is stopped just after its coordinator has moved](aiokafka-cannot-stop-after-its-coordinator-has-moved.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
+- [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [Two seeds of the crash model failed on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
 - [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
+- [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [The simulator demanded the purge of a partition's last record](final-tombstone-counted-as-overdue.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
@@ -41,6 +36,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Java's new consumer loses its next subscription if it is fenced while leaving](java-consumer-loses-its-next-subscription.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [A restart or a move of any coordinator can hang a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
+- [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
 - [A KafkaJS consumer stops reading while all controllers and a broker are down](kafkajs-reads-nothing-without-controllers.md)
 - [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)
 - [A late request passes behind a proxy if it looks like plain use](late-change-looks-like-a-timely-one.md)
@@ -53,7 +49,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Six torture tests stalled for 30 s on a starved machine](six-torture-tests-stall-on-a-starved-machine.md)
 - [On disks that its load overfills, an outside scenario never saw the ISRs full](small-disks-swing-between-full-and-free.md)
 - [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
-- [Two stories pass only at some seeds](two-stories-pass-only-at-some-seeds.md)
+- [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
 - [One quiet replica's unsorted history is slow to read](unsorted-history-is-slow-to-backfill.md)
 - [The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong](upgrade-shuts-out-plain-users.md)
 - [Writes that belong to no one producer can change places](writes-of-no-one-producer-change-places.md)
@@ -70,6 +66,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
 - [Calling off a move discarded the only replica that knew of a commit](called-off-move-discards-a-witness.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
+- [A change of configs ended the sessions of share workers on the same machine](closing-ahead-ended-share-sessions.md)
 - [The guards against late requests made KafkaJS lose and double committed records](closures-make-kafkajs-lose-records.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
 - [KafkaJS's concurrent sends lost and doubled records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
@@ -128,6 +125,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A lower replication factor dropped the replica from which a corrupt batch was being repaired](lower-replication-factor-drops-a-repairs-source.md)
 - [`hawser trust-clocks` deleted records that were seconds old by their timestamps and by right clocks](made-up-outage-overrules-timestamps.md)
 - [The copy of the metadata kept a full disk from freeing its journal](metadata-copy-jams-a-full-disk.md)
+- [A mirror deleted a share group's dead-letter topic from its configs](mirror-takes-a-groups-dead-letters-away.md)
 - [A waiting move dropped the last intact replica](move-drops-last-intact-replica.md)
 - [Asking for a move to fewer replicas let one replica of three acknowledge writes](move-lowers-min-isr-at-once.md)
 - [A consumer that had moved early skipped records once the source forgot its group](moved-consumer-loses-its-offsets.md)
@@ -257,6 +255,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker whose clocks had all stood still showed a revoked user records that were written after the revocation](thawed-broker-shows-later-records.md)
 - [Three wrong assumptions about tokens and their keys](token-library-mismatches.md)
 - [A client whose own certificate was trusted could sign any user's name](trusted-client-signs-any-name.md)
+- [One share session of unknown partitions shut out all others](unknown-partitions-fill-the-share-sessions.md)
 - [A request that waited was answered under the rights that it came with](waiting-request-keeps-old-rights.md)
 
 ## Fixed: wrong answers
@@ -275,6 +274,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A commit was still forgotten with its witness while a comparison waited for a holder](commit-forgotten-while-a-holder-is-awaited.md)
 - [The controllers forgot a commit that every holder lacked, and its offsets were used again](commit-forgotten-with-its-witness.md)
 - [A commit was acknowledged and then aborted, if its coordinator had lost a part of its transaction](commit-is-granted-for-a-forgotten-transaction.md)
+- [The runbook's last commit showed a part of the transaction that had just been aborted](commit-of-the-rest-shows-an-aborted-part.md)
 - [A torn transaction is shown in part if compaction has left a hole among its batches](compacted-hole-hides-a-torn-transaction.md)
 - [A topic config read back changed](config-reads-back-changed.md)
 - [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
@@ -308,6 +308,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Offsets that the source had deleted came back at the promotion](deleted-offsets-return-at-a-promotion.md)
 - [Deleted records returned after a recovery of the controllers](deleted-records-return-after-a-recovery.md)
 - [A topic that the second site had deleted was back after a reversal, and no command named it](deleted-topic-returns-on-the-way-back.md)
+- [A drained disk reads as not cordoned while no controller answers](drained-disk-reads-as-not-cordoned.md)
 - [A recovery that was lost before its election passed for a change that would be undone](dropped-recovery-passes-for-a-lost-change.md)
 - [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
 - [Restored controllers used offsets again once an absent holder came back empty, or its follower was removed](emptied-rival-leaves-no-skip.md)
@@ -369,6 +370,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The status blamed the network for a move whose source had not answered for seconds](move-blames-the-network-by-an-old-reply.md)
 - [A mirror that was created anew could keep a denial that its source lifted](new-mirror-keeps-a-lifted-denial.md)
 - [After 1,023 re-creations of topics, a new producer's first batch was taken on trust at any sequence](newcomer-counts-as-older-than-its-topic.md)
+- [A delayed batch or an old retry was appended after its producer had changed its login](no-login-fences-another.md)
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
 - [A retry whose original had left memory got another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
 - [A retry from before the last five batches was refused, although the batch was stored](old-retry-not-recognised.md)
@@ -574,6 +576,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full XFS could take every disk on it offline](full-xfs-overflows-the-free-space.md)
 - [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
 - [Answers that were still being gathered were charged to no budget](gathered-answers-escape-the-budgets.md)
+- [The generator waited two request timeouts for a frozen broker](generator-waits-twice-for-a-frozen-broker.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)
 - [Long group ids made one scrape of `/metrics` take hundreds of megabytes](group-names-blow-up-metrics.md)
 - [A `--groups` pattern other than names or `PREFIX.*` needed Describe on `*`](group-pattern-needs-describe-on-all.md)
@@ -741,9 +744,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A second process took the id of a broker that was only paused](second-process-displaces-a-paused-broker.md)
 - [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)
 - [A second salvage disowned the brokers that had seen the first](second-salvage-disowns-the-first.md)
+- [A second salvage waited for an operator, though a replica in sync had kept running](second-salvage-needs-a-dropped-replica.md)
 - [With logins on, `hawser resume` could not reach brokers that waited for it](secured-cluster-cannot-be-resumed.md)
 - [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [Share fetches escaped quotas](share-fetches-escaped-quotas.md)
+- [One seed in 500 with share groups failed](share-seeds-fail.md)
 - [After one long suspension, each short one delayed all expiry by as long](short-suspensions-repeat-a-long-one.md)
 - [The simulator waited for a change of settings that a late blackout had lost](simulator-loses-its-last-request.md)
 - [The simulator overlooked a salvage if no broker had heard the last decision](simulator-overlooks-a-salvage.md)
@@ -753,6 +758,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A topic with a slow codec stopped writes to other topics](slow-codec-stops-other-topics.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [On a slow device, the journal did little but seal its files](slow-device-only-seals-journal-files.md)
+- [With one very slow disk, a broker's death stopped their common partitions for the whole repair grace](slow-disk-and-a-death-stop-writes.md)
 - [A slow disk kept its leaders, was called healthy, and was never replaced](slow-disk-keeps-leading.md)
 - [One replica that compacted more slowly than the leader kept all from purging tombstones](slow-replica-starves-purges.md)
 - [The controllers passed the lead round while a broker received its first snapshot](slow-snapshot-passes-the-lead-round.md)
@@ -760,6 +766,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A repair got far less than its 16 MB/s on a busy machine, if journal files were small](small-journal-files-slow-a-repair.md)
 - [Small answers that were never read escaped the memory budget](small-unread-answers.md)
 - [Sorting delays writes on capped volumes more than it used to](sorting-delays-writes-on-capped-volumes.md)
+- [Near a volume's bandwidth, the spacing of group commits was dropped again and again](spacing-is-dropped-while-its-queue-drains.md)
 - [A killed upload left records in a folder store for good](staged-file-outlives-its-topic.md)
 - [A broker that had not heard restored controllers put a healthy one in doubt about its users, again and again](stale-broker-raises-doubt-after-a-restore.md)
 - [Requests that stalled halfway stopped all large writes](stalled-requests-stop-large-writes.md)
@@ -784,6 +791,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The status was healthy while a controller carried a blocked link](tunnel-hides-a-blocked-link.md)
 - [A user with many connections got most turns, and could take all fetch sessions](turns-go-by-connection.md)
 - [Two bad sectors in one file could take its disk offline](two-bad-sectors-in-a-file-fail-its-disk.md)
+- [Two stories pass only at some seeds](two-stories-pass-only-at-some-seeds.md)
 - [`hawser elect-unclean` did not name the skipped offsets](unclean-election-does-not-name-skips.md)
 - [`hawser elect-unclean` named only the torn transactions that it hid](unclean-election-names-only-hidden-transactions.md)
 - [An unclean election lost records that it did not name](unclean-election-understates-its-loss.md)
@@ -792,6 +800,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Before `hawser init`, controllers said to start peers that were running](unfounded-controllers-call-each-other-missing.md)
 - [Removing a quota of a kind that we lack was refused](unknown-quota-cannot-be-removed.md)
 - [When every disk was slow, a follower that had a run of bad luck left the ISR](unlucky-follower-leaves-the-isr.md)
+- [Admin calls timed out if clients could not reach the lowest broker, though the nodes could](unreachable-broker-is-named-as-controller.md)
 - [Batches were stored that stock consumers cannot read](unreadable-batches-are-stored.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
 - [`hawser verify` did not end under load, and took a namesake for its topic](verify-crawls-under-load.md)
