@@ -34,10 +34,10 @@ Code is what is left without unit tests, imports, comments and blank lines. The 
 
 | | `ea781db6` | `6abfa754` | now |
 |---|---|---|---|
-| all lines of their own files | 1,381 | 1,645 | 1,727 |
-| code in those | 905 | 1,061 | 1,111 |
+| all lines of their own files | 1,381 | 1,645 | 1,726 |
+| code in those | 905 | 1,061 | 1,110 |
 | code elsewhere | 174 | 156 | 163 |
-| **all code** | **1,079** | **1,217** | **1,274** |
+| **all code** | **1,079** | **1,217** | **1,273** |
 
 **So the guards have grown by 18 %, and the aim of making them smaller is missed.** The earlier counts left `profile.rs` out, and set an estimate for the old handlers against none for the new.
 The design review's 1,680 is probably the first row's 1,381 and the probes; we could not reproduce it.
@@ -52,7 +52,7 @@ What was added does jobs that `ea781db6` did not: it keeps late configs and dele
 | The barriers' tally, digest and list of writers | about 60 | kafka-python 2 hangs, or KafkaJS fails or loses records |
 | Five copies of one hash | 12 | Gone |
 
-Only dropping a client, or a kind of late request, would close the gap of 195 lines.
+Only dropping a client, or a kind of late request, would close the gap of 194 lines.
 
 ## A connection that has idled
 
