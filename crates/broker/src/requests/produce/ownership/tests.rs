@@ -25,7 +25,7 @@ static IDS: LazyLock<[ProducerId; 2]> = LazyLock::new(|| {
     ids.find_map(|id| Some([seen.insert(id.of_any_user(&secret), id)?, id])).unwrap()
 });
 
-/// A row at which all batches leave memory.
+/// A row at which all batches leave memory, but for the headers of the last 16.
 const EVICTION: (&str, u16, u32, Option<u64>) = ("(eviction)", 0, 0, None);
 
 /// Each row has a user, an epoch, a sequence, and the offset that is due in answer. The records differ
@@ -190,9 +190,9 @@ fn anothers_lead_in_sequences_costs_a_producer_only_one_connection() {
 #[test]
 fn a_newcomer_waits_for_no_search_through_a_strangers_batches_and_for_one_through_a_thiefs() {
     for (other, searches) in [("namesake", 0), ("thief", 1)] {
-        let mut rows = Vec::from_iter((0..6).map(|it| (other, 0, it, Some(it.into()))));
-        rows.extend([EVICTION, ("truck", 0, 0, Some(6)), (other, 0, 6, Some(7))]);
-        rows.extend([EVICTION, ("truck", 0, 1, Some(8))]);
+        let mut rows = Vec::from_iter((0..30).map(|it| (other, 0, it, Some(it.into()))));
+        rows.extend([EVICTION, ("truck", 0, 0, Some(30)), (other, 0, 30, Some(31))]);
+        rows.extend([EVICTION, ("truck", 0, 1, Some(32))]);
         assert_eq!(check(0, &rows), searches, "after a {other}");
     }
 }
@@ -212,9 +212,9 @@ fn a_thiefs_new_epochs_cost_a_producer_no_further_connection() {
 
 #[test]
 fn an_old_first_batch_is_not_appended_again_under_a_new_login() {
-    let mut rows = Vec::from_iter((0..6).map(|it| ("blue", 0, it, Some(it.into()))));
+    let mut rows = Vec::from_iter((0..30).map(|it| ("blue", 0, it, Some(it.into()))));
     rows.extend([EVICTION, ("green", 0, 0, Some(0))]);
-    check(0, &rows);
+    assert_eq!(check(0, &rows), 1);
 }
 
 #[test]
