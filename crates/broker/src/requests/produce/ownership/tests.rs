@@ -212,9 +212,11 @@ fn a_thiefs_new_epochs_cost_a_producer_no_further_connection() {
 
 #[test]
 fn an_old_first_batch_is_not_appended_again_under_a_new_login() {
-    let mut rows = Vec::from_iter((0..30).map(|it| ("blue", 0, it, Some(it.into()))));
-    rows.extend([EVICTION, ("green", 0, 0, Some(0))]);
-    assert_eq!(check(0, &rows), 1);
+    for (batches, searches) in [(6, 0), (30, 1)] {
+        let mut rows = Vec::from_iter((0..batches).map(|it| ("blue", 0, it, Some(it.into()))));
+        rows.extend([EVICTION, ("green", 0, 0, Some(0))]);
+        assert_eq!(check(0, &rows), searches);
+    }
 }
 
 #[test]
