@@ -78,6 +78,7 @@ At full length an event took 110 to 140 µs, against about 90 for `ea781db6`. Th
 - **Network threads took a core, or 16 µs, and relieved nobody.** A broker's thread is at 0.57 on average. One review of 200 ms above 0.8 adds a helper, as the first connections may. It left only when the two together were under 0.65, which the hand-offs alone prevent.
 
 So the first helper now needs two reviews, and a lone helper below half a core is removed on trial after 20 s. If it is needed again within as long, the next trial comes after 160 s, and then after 21 minutes. A trial that fails leaves the broker's thread full for 200 ms.
+**What that gains was not timed by itself.**
 
 ## Memory
 

@@ -105,6 +105,16 @@ With the rule, p99 was lower in six pairs of nine, so runs this short cannot exc
 On dense, a sixth of the broker thread's profile is at prefetch instructions, and huge pages cut its samples by about a tenth. They gave the only run that met the target. They stay off: that is one run, they cost an idle broker 35 to 60 MB,
 and we did not test their page faults on a machine whose memory is full of page cache. They are the next thing to try, before [the other designs for shards](shards.md#options).
 
+## A later try, at `daeca043`
+
+**Neither 150 nor 300 brokers carried a load on this build.** The machine was shared, so the runs were to stop at a load average of 40.
+
+    hawser-bench scale --brokers 150 --seconds 3 --rate-per-broker 50 --troubles none,disk,broker
+    hawser-bench scale --brokers 300 --seconds 3 --rate-per-broker 10 --troubles none,broker --set storage.journal_file_bytes=2MiB
+
+The 150 started in 4.3 s, created their 20,000 partitions in 1.0 s, and then took 2.25 cores and 4.3 GB while idle. As the 60,000 producers connected, the load average reached 73, and the run was stopped.
+The second was stopped at once, for the same reading. So no trouble was staged, and 300 brokers have not been started. Both need a machine to themselves.
+
 ## Wrong guesses
 
 - That one steady producer beside idle partitions showed what a failover costs.

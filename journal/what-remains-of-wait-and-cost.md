@@ -11,7 +11,7 @@ Waits are in ms. *Reduced* runs were shorter than the target asks, and single. [
 | Depot and standard: the same | **Missed:** 13.4 against about 15, and 5.6 against 2.7 | The same 4.8 of system calls, which alone exceeds all of Kafka's wait on standard. Kafka does not fsync. The depot's parts were not timed apart | The same three, and for standard only the baton: 7.3 to 18.7 |
 | p99 and p99.9: half of Kafka's | **Missed:** 0.72 and 0.55 on the fleet. Depot 0.4 and 0.7, and standard 1.2 and 1.1, against Kafka's runs of another day | The fleet's p99 of 22 to 28 is twice its median, and half of Kafka's calmest run is 12, which is our median. So it needs the row above. The tail itself has no roofline | 1. [Sorting on demand](sorting-on-demand.md): 82 to 132 became 27. 2. [Sealing and checkpoints out of the way](one-clock.md#out-of-a-writes-way), not timed alone. 3. [Checkpoints in chunks](checkpoints-in-chunks.md), with which p99.9 fell from 45 to 112, to 30 to 38 |
 | No more CPU than `ea781db6` | **Missed** at full length: 110 to 140 µs against 90 | [16 µs were needless network threads](hand-offs.md#where-the-fleets-cpu-rose). `ea781db6` takes 106 before its device fills | 1. Turns. 2. The threads' trial. 3. Longer beats: every 8 ms saves 15 µs, and was not kept for it |
-| Cloud volumes: 190,000 a second within 100 | **Missed,** reduced: 142, and about 60 in the second minute | The volume is at 85% of its bytes, and a commit into a new file takes ten of its 3,000 operations a second | 1. [Commits of up to 1 MB](one-device.md#cloud-volumes): no change. 2. [Files with holes are reused](bugs/a-hole-keeps-a-journal-file-from-being-reused.md): not timed. 3. [The spacing's trial](bugs/spacing-is-dropped-while-its-queue-drains.md): the first minute's usual second from 110 to 18 |
+| Cloud volumes: 190,000 a second within 100 | **Missed,** reduced: 142, and about 60 in the second minute | The volume is at 85% of its bytes, and a commit into a new file takes ten of its 3,000 operations a second | 1. [Commits of up to 1 MB](one-device.md#cloud-volumes): no change. 2. [Files with holes are reused](bugs/a-hole-keeps-a-journal-file-from-being-reused.md): not timed. 3. [The spacing's trial](bugs/spacing-is-dropped-while-its-queue-drains.md): the first minute's usual second from 110 to 18, in one pair. A spoilt run of the whole row then had 10,617 |
 | 1.5 device bytes for a byte | **Missed:** 1.75. 1.43 with one folder, and 1.2 on six machines | 1.25 is headers and outlines, and the rest 14 KiB for each commit. With four folders 1.5 needs a beat of 7 ms | 1. [No sorting](sorting-on-demand.md): none. 2. [Fewer zeros ahead](one-clock.md#where-the-bytes-went): 2.9 to 1.9. 3. Turns: to 1.75 |
 | A move or a rebuild takes 80% of what is spare | **Unmeasured:** 58% and 42% in spoilt runs of an earlier budget. The model gives over 90% | Not accounted for on a device | 1. [One budget](one-budget.md). 2. [Chance told from a limit](one-budget.md#telling-chance-from-a-limit). 3. [Sudden delays](one-budget.md#the-last-four-bounds). The last two ran only in the model |
 | Goodput after a surge: 90% | **Unmeasured** | Maintenance took 3% of the core, where it had taken 35 to 38% | One: [work that can wait stops](one-budget.md#cores-and-admission) |

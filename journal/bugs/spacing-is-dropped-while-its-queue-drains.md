@@ -18,6 +18,7 @@ So the trial failed, the spacing was dropped, and operations ran out again, ever
 | without | 74 to 203 in all |
 | with | 17 to 19 in 39 of them, 27 to 54 in three, and **124 to 188 in the last three** |
 
-Those last three are untraced. Retention begins to delete then, and the spacing had not changed. The journal's own model of a cloud volume never showed the fault, even with checkpoints and the scrub in it.
+Those last three are untraced. Retention begins to delete then, and the spacing had not changed. **The whole row is not shown to be cured:** one `card cloud --seconds 120` with the fix had a p99 of 10,617, from a backlog of up to 20 s in its first minute. The host stole 6.7% of it, which spoils a run, and we did not trace it.
+The journal's own model of a cloud volume never showed the fault, even with checkpoints and the scrub in it.
 
 **Test.** `sorting_gives_way_when_writes_need_nearly_all_the_bandwidth_but_never_starves` in `storage/pacer/tests/steady.rs`.
