@@ -250,12 +250,21 @@ fn a_copy_keeps_its_offsets_and_configs_when_its_source_goes_back_to_a_backup() 
     copy.finish().and(source.finish())
 }
 
+/// Waits until the broker has lost sight of the source. Its threads can outlive a deletion that the same mirror's
+/// creation follows within 100 ms, and then rightly keep what they know.
+fn end_mirror(copy: &Cluster) -> Result<()> {
+    let is_running = || copy.node(1).metrics().map(|it| it.sum("hawser_mirror_troubles").is_some());
+    assert!(is_running()?);
+    say(copy, "mirror delete old")?;
+    wait_until("the mirror's end", || is_running().is_ok_and(|it| !it))
+}
+
 #[test]
 fn a_longer_retention_reaches_the_copy_while_a_partition_is_offline() -> Result<()> {
     let source = Cluster::builder().controllers(1).start()?;
     say(&source, "topic create scans --partitions 3 --replication-factor 1")?;
     let copy = mirror_of(&source)?;
-    say(&copy, "mirror delete old").and_then(|_| source.kill(3))?;
+    end_mirror(&copy).and_then(|()| source.kill(3))?;
     say(&source, "topic settings scans --set retention.ms=77777777777")?;
 
     say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
@@ -309,7 +318,7 @@ fn the_end_of_compaction_reaches_the_copy_while_a_partition_is_offline() -> Resu
         feed(&mut command(&source, &format!("produce scans --key a --partition {index}")), "1\n")?;
     }
     let copy = mirror_of(&source)?;
-    say(&copy, "mirror delete old").and_then(|_| source.kill(3))?;
+    end_mirror(&copy).and_then(|()| source.kill(3))?;
     say(&source, "topic settings scans --set cleanup.policy=delete")?;
 
     say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
