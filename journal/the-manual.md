@@ -31,6 +31,32 @@ Clauses about feature levels are one table in the upgrade runbook, since a new c
 - A page said that CI does not run Flink, which it does.
 - [A drained disk read as not cordoned](bugs/drained-disk-reads-as-not-cordoned.md), which a page had described as a limit.
 
+## The stranger's trial
+
+A model that had written none of Hawser was given the manual, the chart and the binary of `daeca043`, and was told to read nothing else.
+
+Each incident was a new cluster of four brokers on loopback, with three topics, three groups of three librdkafka consumers, and six transactional producers. The order was shuffled and the culprits were drawn at random. The stranger got the addresses and a user's complaint, which had the same words for the last two.
+
+| staged | its verdict | from the complaint |
+|---|---|---|
+| Broker 2 is paused for 150 to 300 ms at a time, and one topic needs all three replicas | Right, with that topic's `min.insync.replicas` | 10 s |
+| One consumer of one group takes 9 s between polls, where 6 are allowed | The right group and client. The cause was "probably" that, or restarts | 8 s |
+| One transactional producer leaves a transaction open | Right, with the partition and the group | 17 s |
+
+**These times flatter.** A model reads and types faster than a person, it had read the page on troubleshooting beforehand, and that page was written by the author of the incidents, with their output at hand. Each was staged once, and no remedy was applied.
+
+It deployed four nodes in three zones from the chart in 96 s, at a real API server with a stand-in for the scheduler and the kubelets. It wrote over TLS as a user with one right, opened the console, scraped the metrics, and restarted every node while 507 records were written, each once.
+It could not try the loss of a zone, since the stand-in restarted the pods at once. Afterwards the author froze both pods of one zone, one of them the active controller, and 600 further records were each stored once.
+
+| what misled it | done |
+|---|---|
+| The command that installs the chart lacked `racks`, and so gave no protection against the loss of a zone before Kubernetes 1.35 | Said before the command |
+| No command fetched the authority's certificate, and no client was shown. A restart was prescribed for every setting | Added |
+| `hawser group list` showed nothing odd for the group in a loop, though the manual sent it there | The manual says so. The list has no column for rebalances, and their counts no time span |
+| `hawser status` lists the partitions that have got rid of a slow replica, and not those that still wait for it | The manual says so. The status should name them |
+| `hawser transaction list` names no client or host, and only Kafka's tool aborts an open transaction | The manual says so. Not built |
+| `hawser consume` without the right prints only `TopicAuthorizationFailed` | Not changed |
+
 ## Encryption at rest
 
 The machine's kernel has no device mapper, so LUKS could not be tried. Two of three nodes ran on loop-mounted ext4 with fscrypt, and the third on plain ext4 as the control ([the script](results/fscrypt.sh)).
