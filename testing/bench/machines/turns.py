@@ -66,7 +66,6 @@ class Machine(Node):
         self.generators: list[str] = options.generators.split(",")
         super().__init__(options.me, options.brokers.split(","), self.generators[:CONTROLLERS])
         self.rack = f"zone-{(self.id - 1) % options.zones}" if options.zones else ""
-        self.pin: list[str] = ["taskset", "-c", options.cores] if options.cores else []
         self.bench: str = options.bench
         self.device: list[str] = ["--device", options.device] if options.device else []
         self.data, self.out = Path(options.data), Path(options.out)
@@ -136,8 +135,7 @@ class Machine(Node):
             scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
             if self.is_broker or (self.id and turn.program != "stub"):
                 log = output("log")
-                pin = self.pin if self.is_broker else []
-                pid = stack.enter_context(running(pin + self.node(turn, scratch, log), log))
+                pid = stack.enter_context(running(self.node(turn, scratch, log), log))
                 (self.out / "node.pid").write_text(str(pid))
             if self.is_broker:
                 for suffix, command in self.watchers(turn, self.out / "node.pid").items():
@@ -155,7 +153,6 @@ def main() -> None:
         parser.add_argument(f"--{name}", required=True)
     parser.add_argument("--start", type=float, required=True)
     parser.add_argument("--device", help="what the brokers' disks are capped to, such as cloud")
-    parser.add_argument("--cores", help="confines the brokers to these, such as 0-3")
     parser.add_argument("--zones", type=int, help="deals the brokers to so many racks")
     parser.add_argument("turns", type=Turn.parse, nargs="+")
     options = parser.parse_args()
