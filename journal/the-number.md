@@ -87,6 +87,28 @@ a write until it is fsynced 4.5, and the rest is between our threads, which wait
 
 Nothing was lost. The frozen zone was failed over after 1.2 s, but its producers returned only after twice their request timeout of 30 s. [The second was the generator's fault](bugs/generator-waits-twice-for-a-frozen-broker.md).
 
+## Again, on three sets of machines
+
+The quietest 30 of 54 Zen 3 and Zen 4 VMs made three sets, each of six brokers and four generators. Each set ran all three systems in another order, for two minutes at each rate, rising on one cluster.
+**The number is still not established.** The hosts took 0.2 to 0.75 of the mean broker's cores, and up to 1.8 of one's. We had set no limit of stolen time beforehand, and discard nothing. Each cell has the p99 of sets 1, 2 and 3, and [all runs](results/the-number/three-sets.txt) are kept.
+
+| disks | events a second | `a603b551` | `ea781db6` | Kafka |
+|---|---|---|---|---|
+| fast | 6,000 | | | 291, 140, 205 |
+| | 12,000 | | | 342, 350, 680 |
+| | 60,000 | **64**, 221, 151 | 101, 138, 338 | |
+| | 100,000 | 116, 260, 305 | 700, 791, 2,474 | |
+| | 140,000 | 114, 438, 692 | retention overtook a reader, 852, 2,023 | |
+| cloud | 6,000 | | | 434, 159, 287 |
+| | 60,000 | 299, **79**, 279 | 246, 252, 114 | |
+| | 100,000 | 254, 129, 117 | 905, 260, 264 | |
+
+At 60,000 the two builds cannot be told apart. From 100,000 on, the new one had the lower p99 in all nine pairs, by two times or more in eight. Its CPU for an event is the same or up to an eighth less, and it sends the device about half the bytes.
+Kafka took about 1,000 µs for an event at 6,000 a second, and so 6 to 7 cores, which is what Hawser took at 100,000.
+
+**Did the change to the commits' spacing harm cloud volumes?** One spoilt run on one machine had a p99 of 10 s. At 180,000 a second, twice on each set in turns, `daeca043` had 717, 268; 305, 174; 168, 420.
+`6abfa754`, from before that change, had 647, 553; 129, 139; and 264. Its other run had not reported when its turn ended, and we do not know why. So there was no collapse, and no gain that these machines could show.
+
 ## The stalls, read again
 
 - **The requests that "timed out" did not.** The generator counts error codes, and `RequestTimedOut` is what a deposed leader answers after 250 ms for a write that is in doubt. One run with 215 of them had no stall over 0.24 s.
