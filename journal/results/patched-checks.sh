@@ -6,6 +6,6 @@ set -eu
 cp -R "$1" "$2"
 chmod -R u+w "$2"
 for name in checks-found-their-clusters checks-plan-before-an-unclean-election mirror-consent-setups \
-    journal-recycled-needs-sorting checks-that-misjudged-a-run; do
+    journal-recycled-needs-sorting checks-that-misjudged-a-run open-transactions-are-listed-first; do
     patch --silent --forward --strip=1 --directory="$2" <"$(dirname "$0")/$name.patch"
 done
