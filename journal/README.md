@@ -177,7 +177,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Since the outside review of `ab53891`: a file for each bug](bugs/README.md)
 - [The speed work, checked from outside](speed-work-check.md)
 - [Tiering and the release, checked from outside](tiering-and-release-check.md)
-- [The last fixes, checked from outside](last-check.md)
+- [The fixes to salvages and hand-overs, checked from outside](check-of-salvages-and-hand-overs.md)
 - [Ages, markers and pacing, checked from outside](check-of-ages-and-markers.md)
 - [The redesign of recovery, checked from outside](redesign-check.md)
 - [The runbooks, run as they are printed](runbooks-as-printed.md)

@@ -70,7 +70,7 @@ Torture no longer catches a fault of Hawser's that shows only when a librdkafka 
 
 ## The added faults
 
-Apply [additions.patch](results/check-of-ages-and-markers/additions.patch) after [the earlier patches](last-check.md#the-added-faults).
+Apply [additions.patch](results/check-of-ages-and-markers/additions.patch) after [the earlier patches](check-of-salvages-and-hand-overs.md#the-added-faults).
 
 | aimed at | faults, all under recorded load |
 |---|---|

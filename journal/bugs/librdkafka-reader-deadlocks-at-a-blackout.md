@@ -4,7 +4,7 @@ Status: not fixed
 
 A fault of the client, 2.16 and 2.17, with Kafka too. Found by torture.
 
-**How it showed.** In three of torture's tests and in [a long run](../last-check.md#an-hour-of-torture), one librdkafka consumer read nothing more after all brokers had been down. The cluster was healthy, and the other readers resumed.
+**How it showed.** In three of torture's tests and in [a long run](../check-of-salvages-and-hand-overs.md#an-hour-of-torture), one librdkafka consumer read nothing more after all brokers had been down. The cluster was healthy, and the other readers resumed.
 In `an_empty_replica_and_one_that_fell_behind_wait_for_the_one_that_has_it_all`, the last broker died 16 ms after the one before. Unlike the others, that consumer never tried its bootstrap addresses.
 
 **Cause.** After a change of leader, the consumer checks its position by OffsetForLeaderEpoch. If it can reach no broker meanwhile, it destroys its handles of them all.

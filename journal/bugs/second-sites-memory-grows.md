@@ -2,7 +2,7 @@
 
 Status: not fixed
 
-No leak was found. [In that run](../last-check.md#an-hour-of-torture) (K33) its brokers' median rose from 81 to 122 MB, though they restarted all the time. The run itself was not repeated.
+No leak was found. [In that run](../check-of-salvages-and-hand-overs.md#an-hour-of-torture) (K33) its brokers' median rose from 81 to 122 MB, though they restarted all the time. The run itself was not repeated.
 
 **Likely cause.** After each fault a mirror compares both sides, in reads that grow with the logs up to 16 MiB for each side.
 

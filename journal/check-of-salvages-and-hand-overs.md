@@ -1,4 +1,4 @@
-# The last fixes, checked from outside
+# The fixes to salvages and hand-overs, checked from outside
 
 2027-01-08. Current.
 
@@ -8,7 +8,7 @@ A model that wrote none of that code updated [the promises](../docs/internals/pr
 **But for the control, no run found a record lost, doubled, reordered or changed, and no node panicked. Yet the checker has held in full on only one new seed of three:**
 on the other two, five runs failed on an overloaded machine, and time ran out. The [open bugs](bugs/README.md#open) were not staged. No run here would have found [the lost marker](bugs/copy-misses-a-lost-marker.md), whose fix is all that separates the code of `92ceed2c` from `dfd55278`. `fded8bc3` then changed only how a salvage counts ages.
 
-The binaries were release builds, and the disks' images were in memory. The runs shared 16 of 32 cores with other work, mostly at a load average of 140 to 360. [The verdicts](results/last-check/verdicts.txt) are listed by commit.
+The binaries were release builds, and the disks' images were in memory. The runs shared 16 of 32 cores with other work, mostly at a load average of 140 to 360. [The verdicts](results/check-of-salvages-and-hand-overs/verdicts.txt) are listed by commit.
 
 ## Results
 
@@ -69,7 +69,7 @@ P21, P28, P83, P87, P99, P109 and P114 now name cases in which they are not kept
 
 ## The added faults
 
-Apply [additions.patch](results/last-check/additions.patch) after [the earlier patches](tiering-and-release-check.md#the-added-faults).
+Apply [additions.patch](results/check-of-salvages-and-hand-overs/additions.patch) after [the earlier patches](tiering-and-release-check.md#the-added-faults).
 
 | aimed at | faults, all under recorded load |
 |---|---|
