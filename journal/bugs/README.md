@@ -36,6 +36,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Java's new consumer loses its next subscription if it is fenced while leaving](java-consumer-loses-its-next-subscription.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [A restart or a move of any coordinator can hang a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
+- [At a slow disk, a consumer whose requests time out can get nothing at all](impatient-consumer-starves-at-a-slow-disk.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
 - [A KafkaJS consumer stops reading while all controllers and a broker are down](kafkajs-reads-nothing-without-controllers.md)
 - [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)

@@ -25,3 +25,7 @@ scripts! { expect_success:
     status_is_healthy_amid_a_change_of_address
     tunnel_hides_a_blocked_link
 }
+
+scripts! { expect_failure:
+    impatient_consumer_gets_nothing_from_a_slow_disk
+}
