@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws one row of a scorecard as SVG: a bar for each system's median, and a dot for each run.
 
-    plot_card.py journal/results/scorecard.txt fleet 'TITLE' new=Hawser kafka=Kafka > docs/fleet.svg
+    plot_card.py journal/results/scorecard.txt fleet 'TITLE' today=Hawser kafka=Kafka > docs/fleet.svg
 
 Each SYSTEM=LABEL picks a system's lines of `card.txt`. The first is drawn in colour.
 """
@@ -15,7 +15,7 @@ from statistics import median
 PANELS = {"p50": "Median wait, ms", "p99": "99th percentile wait, ms", "cpu": "CPU for an event, µs"}
 # The card's own limits, from `src/card/run.rs`.
 SPOILT_ABOVE = {"stolen": 5.0, "lag": 20.0}
-MARGIN, LABEL_WIDTH, PANEL_WIDTH, VALUE_WIDTH, TOP, LINE = 16, 190, 210, 52, 76, 32
+MARGIN, LABEL_WIDTH, PANEL_WIDTH, VALUE_WIDTH, TOP, LINE = 16, 195, 215, 42, 76, 32
 
 Run = dict[str, float]
 
@@ -39,14 +39,14 @@ def text(x: float, y: float, words: str, style: str = "") -> str:
 
 
 def panel(left: int, heading: str, values: list[list[float]]) -> list[str]:
-    scale = (PANEL_WIDTH - VALUE_WIDTH) / max(map(max, values))
+    start, scale = left + VALUE_WIDTH, (PANEL_WIDTH - VALUE_WIDTH - 2 * MARGIN) / max(map(max, values))
     shapes = [text(left, TOP - 14, heading, 'font-weight="bold"')]
     for place, runs in enumerate(values):
         y, middle = TOP + place * LINE, median(runs)
         colour = "#56b4e9" if place == 0 else "#c4c4c4"
-        shapes.append(f'<rect x="{left}" y="{y}" width="{middle * scale:.1f}" height="20" fill="{colour}"/>')
-        shapes += [f'<circle cx="{left + run * scale:.1f}" cy="{y + 10}" r="2.5"/>' for run in runs]
-        shapes.append(text(left + max(runs) * scale + 8, y + 15, f"{middle:.{int(middle < 100)}f}"))
+        shapes.append(f'<rect x="{start}" y="{y}" width="{middle * scale:.1f}" height="20" fill="{colour}"/>')
+        shapes += [f'<circle cx="{start + run * scale:.1f}" cy="{y + 10}" r="2.5"/>' for run in runs]
+        shapes.append(text(start - 6, y + 15, f"{middle:.{int(middle < 100)}f}", 'text-anchor="end"'))
     return shapes
 
 
