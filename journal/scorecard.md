@@ -174,3 +174,80 @@ Still never run at full size: `keys-lz4`, `dead-disk`, `slow-broker`, `4-cores`,
 ### How long a whole card takes
 
 A row of two minutes takes 3.1. A search for the highest rate took 2.6 and 3.8 minutes at a third of its length. From those, one turn should take about 110 minutes for the judged build, 30 for the older one and 20 for Kafka. **Three turns are thus about eight hours, or 250 core-hours, if no host steals.** That is computed, and nobody has run one.
+
+## The third card
+
+It is again a part of a card: there were 135 minutes, of which builds took 18 and experiments for other entries about 30. [The lines](results/scorecard.txt) have every run, the spoilt ones too.
+
+    hawser-bench card-sum journal/results/scorecard.txt --systems today,ea781db6,kafka
+
+    today; K=kafka, O=ea781db6
+    fleet p50 13,13,13/K 10,11,12=1.21 <.75 MISS
+     p99 28,27,26/K 66,40,48=.56 <.5 MISS
+     p999 49,41,42/K 140,68,73=.58 <.5 MISS
+     cpu 124,119,118/O 92,105,81=1.30 <.5 MISS
+     bytes 1.76,1.75,1.74 <1.5 MISS
+     drift 1.25,.97,.89 <1.25 met
+     skew 1.10,1.10,1.10 <1.15 met
+     shrunk 0,0,0 <0 met
+    standard p50 6.3!/K 2.9!=2.2 <.75 ?
+     p99 16!/K 22!=.73 <.5 ?
+     p999 49!/K 62!=.80 <.5 ?
+     cpu 332!/O - <1 ?
+    cloud p99 36*!,11k*! <100 ?
+    kill after 31*! <100 ?
+    2-cores requests 108k!/O - >2 ?
+    3-to-6 rate 278k!/2-cores 173k!=1.61 >1.8 ?
+    join share 99* >85 ?
+     rise .91* <1.25 ?
+    dense p99 1040*! <100 ?
+    dense-tls p99 never*! <100 ?
+    groups cpu 157*!/fleet 124,119,118=1.32 <2 ?
+    large cpu 6.5*!/K 20*!=.33 <.4 ?
+    cold cpu .75!/K .74!=1.01 <1 ?
+    not run: depot keys-lz4 move rebuild dead-disk surge slow-disk slow-broker replay 4-cores small cached firehose
+    stolen <=62%; * spoilt: stolen >5% or lag >20 ms; ! marked; x failed
+
+### The fleet
+
+Three sound turns of `daeca043`, `ea781db6` and Kafka on one VM, at full length. [The manual](../docs/performance.md#many-producers) has the table.
+
+- Against `ea781db6`, the p50 is a third and the p99 under a fifth, **for 30% more CPU.** No ranges overlap. In 4 s of the third run the broker threads took 2.6 cores, the journals' 2.3 and the network's 2.0.
+- Against Kafka the p99 is lower in all three turns, and the p50 higher in all three. Kafka's p99 was as low as 24 on the second card's VM, so that lead depends on the machine.
+- The waits are no better than the second card's, of `535723fe` on another VM.
+- `34e6130e` ran once, after the turns: p50 10.9, p99 340, 133 µs. **Its median is still lower than today's.**
+
+### The other rows
+
+One run each. A star marks a spoilt run, whose waits say little. `daeca043` ran on the fleet's VM, and the others on four more.
+
+| row | build | seconds | result | stolen, % |
+|---|---|---|---|---|
+| `standard` | `daeca043` | 60 | p50 6.3, p99 16, 332 µs, 5.0 bytes a byte. Kafka: 2.9, 22, 924 µs, 1.4 | 0.1, 0.8 |
+| `share_rows` | `daeca043` | one turn | 300 consumers: 42,700 records a second against Kafka's 4,400. No work, six rounds: 556,000 to 943,000 against 292,000 to 420,000, or 2.1 to 2.4 times once warm. A leader's death: 215 ms against 9.3 s | 0 to 1 |
+| `cloud`* | `daeca043` | 120 | p50 13, p99 36. No second's p99 was over 60 | 11 |
+| `cloud`* | `5881dab0` | 120 | p50 73, **p99 10,617.** The second minute's p99 was a hundredth of the first's, and no ISR shrank. Not traced | 6.7 |
+| `2-cores` | `6abfa754` | 60 | 172,500 events and 107,700 requests a second, p99 91 | 0.2 |
+| `3-to-6` | `6abfa754` | 60 | 278,000, p99 62. **1.61 times, against 1.8.** An event took 37 µs in place of 31 | 3.9 |
+| `join`* | `6abfa754` | 480, in full | The newcomer had 99% of a mean share. p99 123 after it joined, 0.91 of that before | 46 |
+| `kill`* | `6abfa754` | 60 | At 141,800 a second, p99 31 from 2 s after the death | 33 |
+| `cold` | `6abfa754` | 10 | 0.75 µs a KiB at **1,557 MB/s.** `ea781db6` 1.11 at 1,914, and Kafka 0.74 at 3,059 | 0.1 |
+| `large` | `6abfa754` | 45 | **Fell behind:** 227,000 of 244,000 a second, p50 700, and over 1% unanswered at the end, at 6.5 µs | 1.7 |
+| `large`* | Kafka | 45 | Kept up, with p99 532, at 19.7 µs | 62 |
+| `groups`* | `6abfa754` | 45 | p50 18, p99 152, 157 µs | 30 |
+| `groups` | Kafka | 45 | p50 155, p99 379, 340 µs, after only 15 s of warm-up | 1.0 |
+| `dense`* | `6abfa754` | 36 | At 0.72 of its size, to fit 20,000 open files: 216,000 a second, p99 1,040 | 15 |
+| `dense-tls`* | `6abfa754` | 36 | The same: 152,000 of 184,000 a second, and fell behind | 51 |
+
+- **`large` asks more of this device than it lasts at:** 750 MB/s, against about 450. That is our reading of why Hawser fell behind, and it was not traced. Kafka does not wait for the device.
+- **Cold reads do not take half the CPU,** as one earlier pair of runs had said, but 0.68 of it in this pair, and they were a fifth slower. The changelog no longer claims a gain.
+- A dead disk among twelve of 20 MB/s was rebuilt in 8 s by `6abfa754`, and in 33 s by `ea781db6`, in a script outside the card. They had at most 168 and 472 MB to copy, so the times do not compare. Meanwhile 16% and 0.6% of writes took over 100 ms.
+
+**Not run:** `depot`, `keys-lz4`, `4-cores`, `small`, `cached`, `firehose`, `surge`, `replay`, `slow-disk`, `slow-broker`, `move`, `rebuild`, `dead-disk`, and `hawser-bench breadth`. No row but the fleet had three turns, and most had no rival beside them.
+
+### What went wrong
+
+- Three sound turns of `share_rows` were lost: the filter that shortened their output kept Java's warnings and dropped the figures. Only Kafka's pauses at a leader's death survive: 7.6, 8.6 and 8.4 s.
+- A trial of cloud volumes kept their images on the shared device, and measured that device's collapse. They belong in memory.
+- The figure `all` is deleted, also from the earlier cards' lines.
+- `docs/performance.md` now has only these builds' figures. Those that it dropped are in [the number](the-number.md), [speed against the targets](speed-against-the-targets.md), [tiered objects](tiered-objects.md) and [the mirror](mirror.md).
