@@ -70,7 +70,15 @@ Only the lone abort went on. The other eleven were fenced, each idle successor w
 
 [Founding](second-reading-of-level-6.md#founding-by-the-manual), and [reversals, restores, a removed broker and a full disk's deletions](check-of-level-6.md) had their tries earlier.
 Clones (B5), a stranger's command (B9), XFS and the share groups that a mirror leaves behind have had only the outside scripts that first showed them.
-**No outside try is on record** for a frozen broker's writes (B25), the status amid a change of address and `verify`'s hidden records (B16), or the console's C1, C4, C6 and C8.
+
+These were tried on `daeca043`:
+
+| item | what was run | result |
+|---|---|---|
+| A frozen broker's writes (B25) | No clock was stopped, so this tries only the mechanism: the controller was paused within the lease | A user's write to a lone replica was neither appended nor acknowledged. One to three replicas was |
+| The status amid a change of address (B16) | The active controller moved, and one broker kept its old address | Degraded, naming both addresses. Healthy once that broker was restarted |
+| `verify` and hidden records (B16) | The lost marker's run in a compacted topic, then a move and compaction | It names no false lack, and passes. Right after a write it exits with 2 and "not compared", in two runs of two, since a replica lags |
+| The console, in Chromium (C1, C4, C6, C8) | A small topic beside 521 larger ones; a topic re-created at a mirror's source; a move to a frozen broker; odd bytes and a value of 3 kB | Its page opens, though search was not tried. Both pages name the topic and the cause. The move shows, and its event names the brokers. The bytes differ from their look-alike text, and the whole value can be opened |
 
 ## Share groups
 
