@@ -89,3 +89,7 @@ Clients that share a user then wait for one hash. A fleet in which each client h
 **The aim that the quiet tenant's p99 at most doubles is missed.** The brokers use 1.5 to 1.7 of their two cores before the stampede, and all during it.
 Neither [attempt](results/slow-replicas/paced-handshakes.patch) changed the factor of ten, so both were left out. On a machine of its own, at `16ec5995`, it went from 55 to 1,116 ms with PLAIN, and from 23 to 794 with SCRAM, as the brokers went from 1.5 or 1.8 cores to 1.9. Four replaying readers took it from 18 to 78 there, at 1.85 cores. Those are single runs, and the host stole time in bursts.
 [A later attempt](stampedes-and-replays.md) found the queue. To stay within the spare cores, logins would have to be spread over longer than the clients wait.
+
+## Slowness that all share, on real processes
+
+On `daeca043`, six brokers took 1,500 events a second with fsyncs of 1 ms, and another six with 50 ms on every disk. No replica left an ISR. **Both runs were stopped after eight minutes of the thirty,** for want of cores. Overload was not run.
