@@ -8,7 +8,7 @@ A stall. No record was lost or doubled. Found by torture on `daeca043`: `torture
 
 **Cause.** Java's careless clerks have a `delivery.timeout.ms` of 2,100, and their log shows requests given up after 2 s. A transaction's first write to a partition takes two commits, one after the other: the coordinator's, which adds the partition, and then its own.
 Each is two writes and [two fsyncs](../two-fsyncs.md), after the group commit that is under way. So it takes about as long as the client waits. The abort then takes more commits, and the next transaction begins alike.
-That sum is from the median. The single requests were not timed inside the broker.
+That sum is from the median. Why librdkafka's clerk aborted its four was not traced. The single requests were not timed inside the broker.
 
 **Also seen** in `torture upgrade --seed 9101` on `6abfa754`, where commits took 1.2 to 3.6 s, and a clerk outlived its `transaction.timeout.ms` of 10 s twice.
 
