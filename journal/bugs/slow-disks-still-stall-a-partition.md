@@ -49,6 +49,7 @@ took turns with up to 64 Fetch requests, in the clients' half of the disk's time
 | With those three, it failed again, and with no search. On a topic whose timestamp type had changed, a retry reads its original for the append time. That read waited for 5 s, and its client for under 2, so each try only added another | It goes with the searches, and is the shortest |
 
 The longest wait for every partition to take a write, in runs of up to eight such rounds: over 30 s before, 21 s to over 30 with the first three, and under 12 s with all, in one run. They were not timed apart.
+In an hour of torture on `daeca043`, at loads of 25 to 220, no partition stalled in 17 seeds. One failed for [another cause](first-write-of-a-transaction-outlasts-its-client.md). This stays open for a search that must read far back.
 The headers take up to 1.2 kB for each replica that has been written to.
 
 **Tests.** `a_retry_of_one_of_a_partitions_last_batches_needs_no_read_although_they_have_left_memory`, `searches_for_retries_go_shortest_first_and_leave_every_other_turn_to_the_rest`. The bound on saved time has none. `the_search_for_a_retry_does_not_wait_for_every_consumers_turn`. `nor_does_a_retry_of_an_old_one`, which failed before the shortcut. Those in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`. `a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s` is expected to fail.
