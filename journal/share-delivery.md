@@ -77,6 +77,15 @@ That version of the tool started a JVM for each run of the second row, which too
 282,000 to 450,000 and Kafka 84,000 to 142,000. That has not been repeated on a quiet one. A consumer has one request at a broker at a time, so 8 of them with 500 records each are bound by their round trip:
 about 7 ms here, with the consumer's own work and one commit.
 
+One more turn on that quiet machine, at `daeca043`, with six runs in one JVM. Three earlier turns [were lost](scorecard.md).
+
+| row | Hawser | Kafka 4.4 | target |
+|---|---|---|---|
+| 300 consumers | 42,744 records/s | 4,384 | met |
+| 8 consumers with no work | 556,000 to 943,000 | 292,000 to 420,000 | 2.1 to 2.4 times once the JVM is warm: met. The slowest runs differ by 1.9 times |
+| CPU for each of those records | 3.0 to 3.5 us | 17 to 28 us | met |
+| A leader's death | 215 ms | 9,344 ms | met |
+
 The first row's limit is 60,000. What takes the other third is not traced. A guess for half of it: the first members to join are given 500 records each, and hold the span for the first 2.5 s of 15.
 
 ## Wrong guesses
