@@ -186,6 +186,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [The tests that level 6 changed, read a second time](second-reading-of-level-6.md)
 - [Feature level 6, tried by somebody who wrote none of it](check-of-level-6.md)
 - [The speed work, share groups and the upgrade, tried by somebody who wrote none of them](check-of-share-groups-and-the-upgrade.md)
+- [The last check of feature level 6](last-check.md)
 - [What the fixes of feature level 5 cost](cost-of-level-5.md)
 - [Past runs of the checks](past-verification.md)
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)

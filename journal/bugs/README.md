@@ -9,6 +9,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [The device's budget misses a bound that the pacer before it kept](budget-misses-the-old-pacers-bounds.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
+- [The cluster's defaults escape the topic policy](defaults-escape-the-topic-policy.md)
+- [On slow disks, a transactional producer with short timeouts commits nothing](first-write-of-a-transaction-outlasts-its-client.md)
+- [At a slow disk, a consumer whose requests time out can get nothing at all](impatient-consumer-starves-at-a-slow-disk.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [A restore from a read-only store waits, although the disks have room](restore-waits-at-a-read-only-store.md)
@@ -23,6 +26,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [aiokafka's consumer hangs if it is stopped just after its coordinator has moved](aiokafka-cannot-stop-after-its-coordinator-has-moved.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
+- [A change of configs can fail another process's aiokafka admin client](closing-ahead-fails-another-aiokafka-admin.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [Two seeds of the crash model failed on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
@@ -36,7 +40,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Java's new consumer loses its next subscription if it is fenced while leaving](java-consumer-loses-its-next-subscription.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [A restart or a move of any coordinator can hang a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
-- [At a slow disk, a consumer whose requests time out can get nothing at all](impatient-consumer-starves-at-a-slow-disk.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
 - [A KafkaJS consumer stops reading while all controllers and a broker are down](kafkajs-reads-nothing-without-controllers.md)
 - [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)
@@ -647,6 +650,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Raised limits let the metadata outgrow one message](metadata-outgrows-a-message.md)
 - [`hawser migrate --check` dropped its warning of a damaged metadata log](migration-check-drops-its-warning.md)
 - [`min_bytes` was ignored for records that had left memory](min-bytes-is-ignored-for-old-records.md)
+- [A test took a mirror that was deleted and created again for a new one](mirror-outlives-its-deletion-in-a-test.md)
 - [The status did not say which topic a mirror had stopped copying, or why](mirrors-trouble-names-no-topic.md)
 - [`hawser move` advised a flag that does not exist](move-advises-a-flag-that-does-not-exist.md)
 - [The order of a move off full disks timed out](move-off-full-disks-times-out.md)
