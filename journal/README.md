@@ -122,6 +122,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [The fleet and Tidewater on separate machines](fleet-on-machines.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The number, on six machines](the-number.md)
+- [Tidewater whole](tidewater.md)
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
 - [What a sequence number proves](producer-sequences.md)
@@ -129,6 +130,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [One admission queue, and one rule for slow or dead](admission.md)
 - [Admission by what can be served](admission-by-connection.md)
 - [Comparing replicas with each other](slow-replicas.md)
+- [A quiet tenant beside a stampede of logins, and beside replaying readers](stampedes-and-replays.md)
 - [A slow replica, against what the others show](slow-against-the-background.md)
 - [Leaders by what a broker can take](leaders-by-capacity.md)
 - [Pushing back on clients](pushing-back.md)
@@ -151,6 +153,8 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Shards under one owner](shards.md)
 - [One clock for a write](one-clock.md)
 - [What a group commit costs a device, and a budget for each](one-device.md)
+- [Group commits for each core](disks-per-core.md)
+- [What remains of the wait and the cost](what-remains-of-wait-and-cost.md)
 - [A large checkpoint writes only what has changed](checkpoints-in-chunks.md)
 - [Sort only what pays](sorting-on-demand.md)
 - [Blocks in place of batches, and what a batch costs without them](blocks.md)
@@ -171,6 +175,8 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [The command line and the runbooks](operating.md)
 - [A chart for production](the-chart.md)
 - [Bounds on tenants' topics](topic-policy.md)
+- [A manual for a buyer and an operator](the-manual.md)
+- [What a stock client can meet now, and could not on `ea781db6`](new-refusals-of-level-6.md)
 
 ## Bugs, by what found them
 
@@ -186,6 +192,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [The tests that level 6 changed, read a second time](second-reading-of-level-6.md)
 - [Feature level 6, tried by somebody who wrote none of it](check-of-level-6.md)
 - [The speed work, share groups and the upgrade, tried by somebody who wrote none of them](check-of-share-groups-and-the-upgrade.md)
+- [The last fixes, share groups and the late features, tried by somebody who wrote none of them](outside-tries-of-the-last-fixes.md)
 - [The last check of feature level 6](last-check.md)
 - [What the fixes of feature level 5 cost](cost-of-level-5.md)
 - [Past runs of the checks](past-verification.md)

@@ -8,14 +8,17 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [The device's budget misses a bound that the pacer before it kept](budget-misses-the-old-pacers-bounds.md)
+- [The fleet on cloud volumes once fell ten seconds behind](cloud-volumes-once-fell-ten-seconds-behind.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
 - [The cluster's defaults escape the topic policy](defaults-escape-the-topic-policy.md)
 - [On slow disks, a transactional producer with short timeouts commits nothing](first-write-of-a-transaction-outlasts-its-client.md)
+- [Full disks flap under a lasting flood, and leaders with them](full-disks-flap-under-a-flood.md)
 - [At a slow disk, a consumer whose requests time out can get nothing at all](impatient-consumer-starves-at-a-slow-disk.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [A restore from a read-only store waits, although the disks have room](restore-waits-at-a-read-only-store.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
+- [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [After very slow commits, the queue of writes stays long for over 30 s](slow-commits-leave-a-long-queue.md)
 - [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
@@ -751,7 +754,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A second salvage disowned the brokers that had seen the first](second-salvage-disowns-the-first.md)
 - [A second salvage waited for an operator, though a replica in sync had kept running](second-salvage-needs-a-dropped-replica.md)
 - [With logins on, `hawser resume` could not reach brokers that waited for it](secured-cluster-cannot-be-resumed.md)
-- [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [Share fetches escaped quotas](share-fetches-escaped-quotas.md)
 - [One seed in 500 with share groups failed](share-seeds-fail.md)
 - [After one long suspension, each short one delayed all expiry by as long](short-suspensions-repeat-a-long-one.md)

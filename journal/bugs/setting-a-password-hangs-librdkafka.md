@@ -1,6 +1,8 @@
 # Setting a user's password can hang its transactional librdkafka producers
 
-Status: fixed, other
+Status: open
+
+**Half cured.** At `daeca043`, six of eight librdkafka producers that sent offsets three times in a transaction still hung after new passwords. None hung that sent them once.
 
 A hang in plain use, which `f8a60b92` has too. Broken promise P1. Nothing is lost. Found by a tester of the clients.
 
