@@ -12,6 +12,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
 - [The cluster's defaults escape the topic policy](defaults-escape-the-topic-policy.md)
 - [On slow disks, a transactional producer with short timeouts commits nothing](first-write-of-a-transaction-outlasts-its-client.md)
+- [A follower that has not heard of tiering tells its local start as the log's](follower-takes-a-local-start-for-the-logs.md)
 - [Full disks flap under a lasting flood, and leaders with them](full-disks-flap-under-a-flood.md)
 - [At a slow disk, a consumer whose requests time out can get nothing at all](impatient-consumer-starves-at-a-slow-disk.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
