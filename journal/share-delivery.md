@@ -88,6 +88,18 @@ One more turn on that quiet machine, at `daeca043`, with six runs in one JVM. Th
 
 The first row's limit is 60,000. What takes the other third is not traced. A guess for half of it: the first members to join are given 500 records each, and hold the span for the first 2.5 s of 15.
 
+## The long checks
+
+Both ran on release builds of `daeca043`, on a busy machine.
+
+| check | result |
+|---|---|
+| 20,100 seeds from 800000000000000 | 20,098 passed, with 40.7 million accepted records and a million dead letters. The judge of share groups failed none. Seeds 12202 and 20005 of them **failed** before it ran, by [a follower's wrong log start](bugs/follower-takes-a-local-start-for-the-logs.md) |
+| Torture's `sharing`, seeds 100 to 112 of 12 rounds | All 13 passed, in 62 minutes: a soak of 58, and one more seed. That was 50 minutes of load, with 1,472 faults |
+
+A first soak, on `6abfa754` and starved cores, failed seeds 101 and 103 of five by [the stall on slow disks](bugs/slow-disks-still-stall-a-partition.md), which was traced afterwards.
+`broker.share_groups` is now on by default. It stays, so that an operator can turn them off.
+
 ## Wrong guesses
 
 - A timer was set again for a deadline that had passed, before the queue had been reviewed. The first run on real processes never left that step.
