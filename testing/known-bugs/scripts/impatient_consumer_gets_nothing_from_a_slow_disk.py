@@ -3,8 +3,11 @@
 A broker with little memory for records has a disk that takes 100 ms for each operation. 32 consumers read it from the start, with requests that
 time out after 2 s, and each must get a record in the last 20 of 30 s. With CONTROL=1 they have librdkafka's default timeout.
 """
-from lib_known import *
+import os
+import time
+
 from confluent_kafka import Consumer, TopicPartition
+from lib_known import CONTROL, Cluster, batch, verdict
 
 CONSUMERS: int = 32
 PARTITIONS: range = range(12)
@@ -18,7 +21,7 @@ for _ in range(1000):
     time.sleep(0.01)
 assert c.cli("fault", "--http", c.nodes[1]["http"], "--disk", "0", "slow", "--delay-ms", "100")[0] == 0
 
-settings: dict = {"bootstrap.servers": c.bootstrap, "group.id": "g", "enable.auto.commit": False, "log_level": 0, "max.partition.fetch.bytes": 10_000}
+settings: dict[str, object] = {"bootstrap.servers": c.bootstrap, "group.id": "g", "enable.auto.commit": False, "log_level": 0, "max.partition.fetch.bytes": 10_000}
 consumers: list[Consumer] = [Consumer({**settings, **({} if CONTROL else {"socket.timeout.ms": 2000})}) for _ in range(CONSUMERS)]
 for consumer in consumers:
     consumer.assign([TopicPartition("t", p, 0) for p in PARTITIONS])
