@@ -13,7 +13,7 @@ impl FeatureLevel {
     /// 2 and 3.
     pub const OLDEST: Self = Self(4);
     /// The newest level that this build reads and writes, and the one at which it starts a cluster.
-    pub const NEWEST: Self = Self(6);
+    pub const NEWEST: Self = Self(7);
 
     pub const fn new(level: u16) -> Self {
         Self(level)

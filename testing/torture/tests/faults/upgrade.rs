@@ -1,6 +1,6 @@
 //! A rolling upgrade between two real builds with different formats.
 //!
-//! The next release has feature level 7. At that level a topic has the config `owner`, and a broker
+//! The next release has feature level 8. At that level a topic has the config `owner`, and a broker
 //! tells the controller its release, which is stored in the broker's record and shown in the status.
 
 use std::fs;
@@ -64,11 +64,11 @@ fn a_cluster_is_upgraded_rolled_back_and_upgraded_for_good_under_load() -> Resul
     let set_owner = "topic create owned --partitions 1 --set owner=depot";
     tell(Setup::default(), |trial| {
         trial.restart_as(new, &[1001, 1002, 1003, 1, 2])?;
-        expect_words(trial, old, "features describe", "Level 7 is blocked:\n  broker 3 supports")?;
-        expect_words(trial, new, "features upgrade", "broker 3 supports feature levels 4 to 6")?;
+        expect_words(trial, old, "features describe", "Level 8 is blocked:\n  broker 3 supports")?;
+        expect_words(trial, new, "features upgrade", "broker 3 supports feature levels 4 to 7")?;
         trial.restart_as(new, &[3])?;
         expect_words(trial, new, "features upgrade --dry-run", "nothing has changed")?;
-        expect_words(trial, new, set_owner, "needs feature level 7")?;
+        expect_words(trial, new, set_owner, "needs feature level 8")?;
         ensure!(releases(trial, new)? == vec![Value::Null; 3]);
 
         // The old build reads all that the new one has written. The controllers go first, so that
@@ -79,19 +79,19 @@ fn a_cluster_is_upgraded_rolled_back_and_upgraded_for_good_under_load() -> Resul
             trial,
             new,
             "features upgrade",
-            "controller 1001 supports feature levels 4 to 6",
+            "controller 1001 supports feature levels 4 to 7",
         )?;
         trial.restart_as(old, &BROKERS)?;
 
         trial.restart_as(new, &[CONTROLLERS, BROKERS].concat())?;
-        expect_words(trial, new, "features upgrade", "rises from 6 to 7")?;
+        expect_words(trial, new, "features upgrade", "rises from 7 to 8")?;
         hawser(trial, new, set_owner)?;
         trial.disk_reader = Some(next.torture.clone());
 
         trial.inject(&Fault::Terminate(1))?;
         // Its own disks and the controllers both refuse the old build, and either may be first.
         let before = files_of(trial, 1)?;
-        expect_refusal(trial, old, 1, " at feature level 7, and this build supports")?;
+        expect_refusal(trial, old, 1, " at feature level 8, and this build supports")?;
         ensure!(files_of(trial, 1)? == before, "the refused disk was changed");
         trial.nemesis().install(1, new);
         trial.lift(&Fault::Terminate(1))?;
@@ -99,17 +99,17 @@ fn a_cluster_is_upgraded_rolled_back_and_upgraded_for_good_under_load() -> Resul
 
         trial.inject(&Fault::Terminate(1))?;
         trial.nemesis().cluster().wipe(1)?;
-        expect_refusal(trial, old, 1, "the cluster is at feature level 7")?;
+        expect_refusal(trial, old, 1, "the cluster is at feature level 8")?;
         trial.nemesis().install(1, new);
         trial.lift(&Fault::Terminate(1))?;
         trial.heal()?;
 
         trial.inject(&Fault::Terminate(1001))?;
         let before = files_of(trial, 1001)?;
-        expect_refusal(trial, old, 1001, "it was written at feature level 7")?;
+        expect_refusal(trial, old, 1001, "it was written at feature level 8")?;
         ensure!(files_of(trial, 1001)? == before, "the refused disk was changed");
         trial.nemesis().cluster().wipe(1001)?;
-        expect_refusal(trial, old, 1001, "start a release that supports level 7")?;
+        expect_refusal(trial, old, 1001, "start a release that supports level 8")?;
         trial.nemesis().install(1001, new);
         trial.lift(&Fault::Terminate(1001))?;
         trial.heal()?;
