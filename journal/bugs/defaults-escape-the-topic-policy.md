@@ -1,16 +1,13 @@
-# The cluster's defaults escape the topic policy
+# The cluster's defaults escaped the topic policy
 
-Status: open
+Status: fixed, lost data
 
-It takes AlterConfigs on the cluster, which can also change the policy. So it gives no tenant anything, but an operator's slip is not caught. Found by a tester.
+Found by a tester. Under `controller.policy.retention.min=1h`, setting the default `log.retention.ms=1000` was taken, and deleted the records of every topic without a value of its own. An empty `cleanup.policy` passed `retention.max`. The old AlterConfigs, which replaces all configs, removed the whole policy and the protected topics without naming them.
 
-**How it shows.** With `controller.policy.retention.min=1h` and `controller.policy.min_isr.min=2`, these are taken, and change every topic that lacks its own value:
+**Cause.** Only requests that name a topic passed `Policy::admit`, and it took "does not delete" for "is only compacted".
 
-    kafka-configs.sh --entity-type brokers --entity-default --alter --add-config log.retention.ms=1000
-    kafka-configs.sh --entity-type brokers --entity-default --alter --add-config min.insync.replicas=1
+**Fix.** Each topic that a new default would change passes `admit`, under the policy that the same request leaves in force. No cleanup counts as endless retention. A replacing request must name each key of the policy, as it already had to name each topic default.
 
-A topic with an empty `cleanup.policy` also passes `retention.max`, and keeps its records for ever, as one that is only compacted does.
+The earlier idea, to judge the defaults as one topic without configs, would have refused defaults that only exempt topics use, and missed a min ISR that is capped by a topic's replicas.
 
-**Cause.** `Policy::admit` judges a request about one topic. A change of the defaults names none.
-
-**A cure.** Judge the new defaults as the shape of a topic without configs, against the old ones. No test is written.
+**Tests.** `nor_does_a_change_of_the_clusters_defaults`, `a_new_topic_that_breaks_a_bound_is_refused_with_the_rule`, `a_request_that_replaces_all_configs_resets_no_default_that_it_does_not_name`.

@@ -8,12 +8,12 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use hawser_model::TopicSettings;
 use hawser_model::metadata::Topic;
+use hawser_model::{Cleanup, TopicSettings};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Rejection;
 
-pub const KEY_PREFIX: &str = "controller.policy.";
+pub const KEY_PREFIX: &str = hawser_model::dynamic::POLICY_PREFIX;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Bounds<T> {
@@ -108,8 +108,14 @@ impl Policy {
         }
         let change = Change { name, old, new };
         let count = |it: usize| Some(Amount::Finite(u32::try_from(it).unwrap_or(u32::MAX)));
-        // A topic that is only compacted has no retention.
-        let limit = |it: Shape| it.settings.cleanup.delete.then_some(it.settings.retention);
+        // A topic that is only compacted has no retention. One without any cleanup keeps everything.
+        let limit = |Shape { settings, .. }: Shape| match settings.cleanup {
+            Cleanup { delete: true, .. } => {
+                Some((settings.retention.age, settings.retention.bytes))
+            }
+            Cleanup { compact: true, .. } => None,
+            Cleanup { .. } => Some((None, None)),
+        };
         change.check(
             ["partitions", "a partition count"],
             self.partitions,
@@ -131,13 +137,13 @@ impl Policy {
         change.check(
             ["retention", "a retention.ms"],
             self.retention,
-            |it| limit(it).map(|it| it.age.map_or(Amount::Endless, Amount::Finite)),
+            |it| limit(it).map(|(age, _)| age.map_or(Amount::Endless, Amount::Finite)),
             |it| it.as_millis(),
         )?;
         change.check(
             ["retention_bytes", "a retention.bytes"],
             self.retention_bytes,
-            |it| limit(it).map(|it| it.bytes.map_or(Amount::Endless, Amount::Finite)),
+            |it| limit(it).map(|(_, bytes)| bytes.map_or(Amount::Endless, Amount::Finite)),
             |it| it,
         )
     }

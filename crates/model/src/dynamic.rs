@@ -21,6 +21,7 @@ use crate::{SettingValue, TOPIC_SETTINGS, TopicSetting, TopicSettings};
 pub type Values = BTreeMap<String, String>;
 
 pub const TOPIC_PREFIX: &str = "topic.";
+pub const POLICY_PREFIX: &str = "controller.policy.";
 pub const LOG_LEVEL: &str = "process.log_level";
 pub const SESSION_TIMEOUT: &str = "consumer.session.timeout.ms";
 pub const HEARTBEAT_INTERVAL: &str = "consumer.heartbeat.interval.ms";

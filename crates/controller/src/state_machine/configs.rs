@@ -18,8 +18,9 @@ use super::limits::record_configs;
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::topics::{change_settings, check_cleanup, checked, serve_each};
+use crate::Settings;
 use crate::heard::HeardControllers;
-use crate::{Settings, policy};
+use crate::policy::{self, Policy, Shape};
 
 /// A change of min ISR rewrites each partition, all in one step and one entry of the log.
 const MOST_REWRITTEN_PARTITIONS: usize = 30_000;
@@ -133,9 +134,9 @@ impl Effects {
             }
             _ => None,
         }));
-        let mut effects = Self::default();
+        let (mut effects, policy) = (Self::default(), pending.own_settings().with(new).policy);
         for topic in pending.cluster().topics().take_while(|_| !changed.is_empty()) {
-            effects.add(pending, topic, &changed).map_err(|refusal| {
+            effects.add(pending, &policy, topic, &changed).map_err(|refusal| {
                 let message = format!("topic '{}': {}", topic.name, refusal.message);
                 Rejection { message, ..refusal }
             })?;
@@ -154,6 +155,7 @@ impl Effects {
     fn add(
         &mut self,
         pending: &PendingImage,
+        policy: &Policy,
         topic: &Topic,
         changed: &[(&'static TopicSetting, String)],
     ) -> Outcome {
@@ -171,6 +173,8 @@ impl Effects {
             let settings = checked(pending, own.overridden(taken))?;
             check_cleanup(&topic.name, &settings)?;
             super::tiers::check(pending, Some(topic), &settings)?;
+            let shape = Shape::of(topic);
+            policy.admit(&topic.name, Some(shape), Shape { settings: &settings, ..shape })?;
             if settings.min_isr != own.min_isr {
                 self.rewritten_partitions += topic.partitions.len();
             }

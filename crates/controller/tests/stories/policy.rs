@@ -60,6 +60,7 @@ fn a_new_topic_that_breaks_a_bound_is_refused_with_the_rule() {
         ((2, 3), "retention.ms=-1", "retention.max is 2592000000"),
         ((2, 3), "retention.ms=1000 cleanup.policy=compact,delete", "retention.min is 3600000"),
         ((2, 3), "retention.bytes=1", "retention_bytes.min is 1048576"),
+        ((2, 3), "cleanup.policy=", "retention.max is 2592000000"),
         ((2, 3), "retention.ms=-1 cleanup.policy=compact", ""),
     ] {
         assert_eq!(create(&mut world, "tenant", shape, configs), broken);
@@ -90,6 +91,28 @@ fn no_later_change_gets_a_topic_past_a_bound() {
     let shrinking =
         Operation::Reassign { partition, brokers: vec![A], may_change_replication_factor: true };
     assert_eq!(rule(world.operate(shrinking)), "replicas.min is 2");
+}
+
+#[test]
+fn nor_does_a_change_of_the_clusters_defaults() {
+    let mut world = World::with_brokers(3);
+    set(&mut world, POLICY).unwrap();
+    create(&mut world, "tenant", (2, 3), "");
+    let settings = |world: &World| world.cluster().topic_named("tenant").unwrap().settings.clone();
+    let before = settings(&world);
+
+    for (words, broken) in [
+        ("log.retention.ms=1000", "retention.min is 3600000"),
+        ("log.retention.ms=-1", "retention.max is 2592000000"),
+        ("log.retention.bytes=1", "retention_bytes.min is 1048576"),
+        ("min.insync.replicas=1", "min_isr.min is 2"),
+    ] {
+        let refusal = alter(&mut world, words).unwrap_err();
+        assert!(refusal.ends_with(broken), "{refusal}");
+        assert_eq!(settings(&world), before);
+    }
+    alter(&mut world, "log.retention.ms=1000 controller.policy.retention.min=1s").unwrap();
+    assert_eq!(settings(&world).retention.age, Some(seconds(1)));
 }
 
 #[test]

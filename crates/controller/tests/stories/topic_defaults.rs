@@ -119,6 +119,10 @@ fn a_request_that_replaces_all_configs_resets_no_default_that_it_does_not_name()
     assert!(refusal.contains("would reset topic.retention.ms"), "{refusal}");
     ask(&mut world, replace("max.connections=5 log.retention.ms=-1"), false).unwrap();
     assert_eq!(retention(&world, ledger), FOR_EVER);
+
+    alter(&mut world, "controller.policy.protected_topics=ledger").unwrap();
+    let refusal = ask(&mut world, replace("log.retention.ms=-1"), false).unwrap_err();
+    assert!(refusal.contains("would reset controller.policy.protected_topics"), "{refusal}");
 }
 
 #[test]

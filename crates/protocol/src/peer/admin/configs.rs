@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hawser_model::NodeId;
-use hawser_model::dynamic::{DynamicSetting, TOPIC_PREFIX, Values};
+use hawser_model::dynamic::{DynamicSetting, POLICY_PREFIX, TOPIC_PREFIX, Values};
 use hawser_model::metadata::{Position, Throttle};
 use serde::{Deserialize, Serialize};
 
@@ -55,8 +55,11 @@ impl SettingsChange {
         let mut values = old.clone();
         values.retain(|key, _| !named.contains_key(key));
         if self.replace_all {
-            // A tool that only means to set a throttle would otherwise change every topic's retention.
-            if let Some(key) = values.keys().find(|key| key.starts_with(TOPIC_PREFIX)) {
+            // A tool that only means to set a throttle would otherwise change every topic's retention,
+            // or end its protection.
+            let binds_topics =
+                |key: &&String| [TOPIC_PREFIX, POLICY_PREFIX].iter().any(|it| key.starts_with(it));
+            if let Some(key) = values.keys().find(binds_topics) {
                 return Err(format!(
                     "this would reset {key} on every topic; name it too, or use IncrementalAlterConfigs"
                 ));
