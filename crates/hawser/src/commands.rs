@@ -30,10 +30,8 @@ mod user;
 mod verify;
 
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use clap::{CommandFactory, Parser};
-use signal_hook::consts::SIGPIPE;
 
 /// A message broker that speaks Kafka's protocol and keeps what it acknowledges.
 #[derive(Parser)]
@@ -102,10 +100,6 @@ pub enum Command {
 }
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
-    if !matches!(command, Command::Node(_) | Command::Dev(_) | Command::Demo(_)) {
-        // When the output is piped into `head`, exit quietly, as other Unix commands do.
-        signal_hook::flag::register_conditional_default(SIGPIPE, Arc::new(true.into()))?;
-    }
     match command {
         Command::Demo(arguments) => demo::run(&arguments)?,
         Command::Dev(arguments) => dev::run(&arguments)?,

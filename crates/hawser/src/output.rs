@@ -22,23 +22,39 @@ macro_rules! eprintln {
     ($($words:tt)+) => { $crate::output::print_error_line(format_args!($($words)+)) };
 }
 
-#[expect(clippy::disallowed_macros, reason = "the text is escaped here")]
+#[expect(clippy::disallowed_methods, reason = "the text is escaped here")]
 pub fn print_line(words: Arguments) {
-    std::println!("{}", escape_lines(&words.to_string()));
+    write_line(io::stdout().lock(), words);
 }
 
-#[expect(clippy::disallowed_macros, reason = "the text is escaped here")]
+#[expect(clippy::disallowed_methods, reason = "the text is escaped here")]
 pub fn print_error_line(words: Arguments) {
-    std::eprintln!("{}", escape_lines(&words.to_string()));
+    write_line(io::stderr().lock(), words);
+}
+
+fn write_line(out: impl Write, words: Arguments) {
+    let line = format!("{}\n", escape_lines(&words.to_string()));
+    write(out, line.as_bytes()).expect("cannot print");
 }
 
 /// For records and other data, which a file or a pipe must get byte for byte.
 #[expect(clippy::disallowed_methods, reason = "the data is escaped here")]
 pub fn write_data(data: &[u8]) -> io::Result<()> {
-    let mut out = io::stdout().lock();
+    let out = io::stdout().lock();
     match out.is_terminal() {
-        true => out.write_all(escape_lines(&String::from_utf8_lossy(data)).as_bytes()),
-        false => out.write_all(data),
+        true => write(out, escape_lines(&String::from_utf8_lossy(data)).as_bytes()),
+        false => write(out, data),
+    }
+}
+
+/// When the output is piped into `head`, this ends the process quietly, as other Unix commands end.
+/// SIGPIPE itself stays ignored, since a write to a broker's closed socket raises it too.
+fn write(mut out: impl Write, bytes: &[u8]) -> io::Result<()> {
+    match out.write_all(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+            signal_hook::low_level::emulate_default_handler(signal_hook::consts::SIGPIPE)
+        }
+        outcome => outcome,
     }
 }
 

@@ -19,6 +19,7 @@ use crate::show;
 /// The lines that are waiting are written together, as one chunk of at most this many bytes.
 const CHUNK_BYTES: usize = 256 << 10;
 const WAITING_LINES: usize = 4096;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// More than a record takes besides its key, value and headers.
 const RECORD_OVERHEAD_BYTES: usize = 32;
 
@@ -174,7 +175,8 @@ impl Lines {
     fn of_standard_input() -> Self {
         let (sender, waiting) = mpsc::sync_channel(WAITING_LINES);
         std::thread::spawn(move || {
-            io::stdin().lock().split(b'\n').try_for_each(|it| sender.send(it))
+            let mut lines = io::stdin().lock().split(b'\n').enumerate();
+            lines.try_for_each(|(number, line)| sender.send(line.map(|it| bare(it, number == 0))))
         });
         Self { waiting, left_over: None }
     }
@@ -193,4 +195,13 @@ impl Lines {
         }
         Ok((!chunk.is_empty()).then_some(chunk))
     }
+}
+
+/// Without the carriage return and the byte order mark that editors on Windows add.
+fn bare(mut line: Vec<u8>, is_first: bool) -> Vec<u8> {
+    line.pop_if(|it| *it == b'\r');
+    if is_first && line.starts_with(BYTE_ORDER_MARK) {
+        line.drain(..BYTE_ORDER_MARK.len());
+    }
+    line
 }

@@ -1,6 +1,7 @@
 //! The everyday commands: `topic`, `produce`, `consume`, `group`, `quota` and `disk dump`.
 
 use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -53,6 +54,36 @@ fn an_open_transaction_changes_no_offset_that_was_asked_for() -> Result<()> {
     let output = command(&cluster, "consume scans --until end").output()?;
     assert_eq!(String::from_utf8(output.stdout)?, numbers(0..5));
     assert!(String::from_utf8(output.stderr)?.contains("open transaction at offset 5"));
+    cluster.finish()
+}
+
+#[test]
+fn a_file_from_windows_gives_the_same_records() -> Result<()> {
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans")?;
+    feed(&mut command(&cluster, "produce scans"), "\u{feff}a\r\nb\rc\r\n\r\n\u{feff}d")?;
+    assert_eq!(say(&cluster, "consume scans --until end")?, "a\nb\rc\n\n\u{feff}d\n");
+    cluster.finish()
+}
+
+#[test]
+fn a_closed_output_ends_a_command_quietly_and_a_closed_socket_does_not() -> Result<()> {
+    const LINES: u32 = 50_000;
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans")?;
+    let mut producer = command(&cluster, "produce scans").stdin(Stdio::piped()).spawn()?;
+    let mut input = producer.stdin.take().unwrap();
+    // This is more than a pipe holds, so the producer is at work when it returns.
+    input.write_all(numbers(0..LINES).as_bytes())?;
+    // The kernel sends this when TLS writes to a connection that the broker has reset.
+    run(Command::new("sh").args(["-c", &format!("kill -PIPE {}", producer.id())]))?;
+    drop(input);
+    assert!(producer.wait()?.success());
+
+    let (reader, writer) = std::io::pipe()?;
+    drop(reader);
+    let ended = command(&cluster, "consume scans").stdout(writer).output()?;
+    assert_eq!((ended.status.signal(), &ended.stderr[..]), (Some(13), &[][..]));
     cluster.finish()
 }
 
