@@ -43,11 +43,11 @@ impl NameRules {
             Rule::Default => Some(subject.to_owned()),
             Rule::Replace { whole, pattern, replacement, case } => {
                 whole.is_match(subject).then(|| {
-                    let name = pattern.replace_all(subject, replacement);
+                    let name = replace_all(pattern, subject, replacement);
                     match case {
                         Some(Case::Lower) => name.to_lowercase(),
                         Some(Case::Upper) => name.to_uppercase(),
-                        None => name.into_owned(),
+                        None => name,
                     }
                 })
             }
@@ -79,6 +79,9 @@ impl FromStr for NameRules {
 
 impl Rule {
     fn new(pattern: &str, replacement: &str, case: &str) -> Result<Self, String> {
+        if let Some(part) = read_otherwise_by_java(pattern) {
+            return Err(format!("'{pattern}': '{part}' would not mean what it means in Kafka"));
+        }
         let compile = |text: &str| Regex::new(text).map_err(|why| format!("'{pattern}': {why}"));
         let (pattern, whole) = (compile(pattern)?, compile(&format!("^(?:{pattern})$"))?);
         let replacement = from_java(replacement, &pattern)
@@ -86,6 +89,29 @@ impl Rule {
         let case = [("L", Case::Lower), ("U", Case::Upper)].into_iter().find(|it| it.0 == case);
         Ok(Self::Replace { whole, pattern, replacement, case: case.map(|it| it.1) })
     }
+}
+
+/// As Java's `replaceAll`, which also takes an empty match just after another match.
+fn replace_all(pattern: &Regex, subject: &str, replacement: &str) -> String {
+    let (mut name, mut copied, mut from) = (String::new(), 0, Some(0));
+    while let Some(found) = from.and_then(|at| pattern.captures_at(subject, at)) {
+        let whole = found.get(0).expect("it has matched");
+        name += &subject[copied..whole.start()];
+        found.expand(replacement, &mut name);
+        copied = whole.end();
+        from = match whole.is_empty() {
+            true => subject[copied..].chars().next().map(|it| copied + it.len_utf8()),
+            false => Some(copied),
+        };
+    }
+    name + &subject[copied..]
+}
+
+/// A possessive quantifier or a POSIX class, which both libraries take, with different meanings.
+fn read_otherwise_by_java(pattern: &str) -> Option<&str> {
+    const PARTS: &str = r"\\.|\[\^?\]?(?:\\.|[^\\\[\]])*(?:(\[:)|\])|([*+?}]\+)";
+    let parts = Regex::new(PARTS).expect("it is a constant");
+    parts.captures_iter(pattern).find_map(|it| it.get(1).or(it.get(2))).map(|it| it.as_str())
 }
 
 /// In Java a backslash escapes, and `$1x` is the first group and an x.
@@ -141,6 +167,15 @@ mod tests {
     }
 
     #[test]
+    fn a_pattern_that_can_match_nothing_matches_once_more_at_the_end_as_in_java() {
+        assert_eq!(name("RULE:(.*)/ext-$1/", "CN=truck").unwrap(), "ext-CN=truckext-");
+        assert_eq!(name("RULE:.*/guest/", "CN=truck").unwrap(), "guestguest");
+        assert_eq!(name("RULE:.*?/-/", "aé").unwrap(), "-a-é-");
+        assert_eq!(name("RULE:^(.*)$/ext-$1/", "CN=truck").unwrap(), "ext-CN=truck");
+        assert_eq!(name(r"RULE:^CN=([*+]+\++)$/$1/", "CN=*+").unwrap(), "*+");
+    }
+
+    #[test]
     fn text_that_is_no_rule_is_refused() {
         for text in [
             "",
@@ -149,6 +184,8 @@ mod tests {
             "RULE:(.*)/$1/X",
             "RULE:(.*)/$2/",
             "RULE:(?=a)/b/,DEFAULT",
+            "RULE:CN=(.*+)a/$1/",
+            "RULE:CN=([[:alpha:]]*)/$1/",
         ] {
             assert!(text.parse::<NameRules>().is_err(), "{text}");
         }
