@@ -165,9 +165,10 @@ impl Console {
                 Some(Answer::Groups { groups, left_out, unloaded }) => {
                     let everywhere = report.unloaded.get_or_insert_with(|| unloaded.clone());
                     everywhere.retain(|index| unloaded.contains(index));
-                    report
-                        .groups
-                        .extend(groups.into_iter().map(|lag| Coordinated { lag, coordinator: id }));
+                    // A rebalance names a member, which takes Describe on its group.
+                    let listed =
+                        groups.into_iter().map(|it| GroupLag { last_rebalance: None, ..it });
+                    report.groups.extend(listed.map(|lag| Coordinated { lag, coordinator: id }));
                     report.left_out += left_out;
                 }
                 _ => report.silent.push(id),

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use hawser_model::metadata::Topic;
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::ListGroupsRequest;
 use serde::Serialize;
 use serde_json::json;
@@ -139,7 +140,10 @@ fn summarise(brokers: &mut Brokers, names: &BTreeSet<String>) -> Result<Vec<List
         members: members.len(),
         total,
     };
-    reports.map(|report| report.map(listed)).collect()
+    // With Describe on the cluster, a listing names other teams' groups too.
+    let is_denied =
+        |why: &anyhow::Error| why.downcast_ref() == Some(&ErrorCode::GroupAuthorizationFailed);
+    reports.filter(|it| !it.as_ref().is_err_and(is_denied)).map(|it| it.map(listed)).collect()
 }
 
 fn reset(brokers: &mut Brokers, arguments: &Reset) -> Result<Vec<Moved>> {

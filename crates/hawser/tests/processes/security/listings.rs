@@ -83,5 +83,7 @@ fn a_user_learns_no_name_that_it_has_no_right_to() -> Result<()> {
 
     admin.set_acls(&[on_cluster(Describe)], &[])?;
     assert_eq!(truck.call(&ListGroupsRequest::default(), 5)?.groups.len(), 3);
+    let listed = run(&mut locked.hawser("truck", "group list"))?;
+    assert!(listed.contains("ours") && !listed.contains("secret"), "{listed}");
     locked.finish()
 }

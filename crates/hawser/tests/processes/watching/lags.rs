@@ -120,6 +120,9 @@ fn a_rebalance_loop_is_counted_and_its_member_is_named() -> Result<()> {
     assert!(described.contains(blame) && described.contains(" member_left"), "{described}");
     open_page(&mut browser, &cluster)?;
     browser.expect("[data-card=rebalances]", &[blame, "member left"])?;
+    // Describe on the cluster is enough for the list.
+    let list = cluster.node(1).get("/api/groups")?;
+    assert!(list.contains("member_left") && !list.contains("dawdler"), "{list}");
     assert_eq!(browser.crashes, [Value::Null; 0]);
     cluster.finish()
 }
