@@ -92,6 +92,7 @@ pub fn handle(
     let wait = kafka::timeout(request.max_wait_ms);
     let is_ready = wait.is_zero()
         || request.min_bytes <= 0
+        || fetches.get(key).partitions.count() == 0
         || !fetches.may_wait(key)
         || finds_enough(cx, fetches, key, &open);
     if !is_ready {

@@ -98,6 +98,15 @@ fn a_batch_over_the_partitions_limit_is_delivered_although_its_neighbours_are_bu
 }
 
 #[test]
+fn a_fetch_of_no_partitions_is_answered_at_once() {
+    let mut sim = Sim::with(short_memory(3));
+    sim.create_partition_with([A, B, C], &[]);
+    let began = sim.now();
+    sim.request(A, &requests::fetch(&[], seconds(5)), 16).unwrap();
+    assert!(sim.now() - began < seconds(1));
+}
+
+#[test]
 fn a_fetch_without_a_session_is_answered_alike_whatever_its_connection_asked_before() {
     for seed in 0..4 {
         let (mut sim, mut dice) = (Sim::with(Setup::default()), Dice::new(seed));
