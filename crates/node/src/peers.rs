@@ -10,6 +10,7 @@ mod distance;
 mod greeting;
 mod identity;
 mod inbound;
+mod names;
 mod outbound;
 mod pacing;
 mod proof;
@@ -33,6 +34,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 pub use self::distance::Distance;
+use self::names::Names;
 use self::outbound::Link;
 use self::protection::Protection;
 use self::spares::Spares;
@@ -82,6 +84,7 @@ pub struct Peers {
     /// Those in the metadata, once there is any. No link's word changes their addresses.
     controllers: Mutex<Vec<NodeId>>,
     roles: Roles,
+    names: Names,
     threads: Threads,
     tls: Option<Arc<Tls>>,
     secret: Option<NodeSecret>,
@@ -143,6 +146,7 @@ impl Peers {
             configured: config.voters(),
             controllers: Mutex::new(config.voters()),
             roles,
+            names: Names::new(threads.helpers.clone()),
             threads,
             tls: tls.filter(|tls| tls.covers_peers()),
             secret,

@@ -8,7 +8,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +20,7 @@ use prometheus_client::metrics::counter::Counter;
 use socket2::SockRef;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::greeting::{agree_on_level, read_hello};
@@ -309,7 +308,7 @@ impl Peers {
         is_paced: bool,
     ) -> io::Result<TcpStream> {
         let connecting = async {
-            let found = self.look_up(host, *port).await?;
+            let found = self.names.addresses(host, *port).await?;
             if is_paced {
                 pacing::connect(&found).await
             } else {
@@ -326,19 +325,5 @@ impl Peers {
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
         Ok(stream)
-    }
-
-    async fn look_up(&self, host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
-        if let Ok(address) = host.parse() {
-            return Ok(vec![SocketAddr::new(address, port)]);
-        }
-        let (name, (sender, found)) = ((host.to_owned(), port), oneshot::channel());
-        self.threads.helpers.spawn_blocking(move || {
-            // Lookups that have timed out while they waited must not hold up fresh ones.
-            if !sender.is_closed() {
-                drop(sender.send(name.to_socket_addrs().map(Vec::from_iter)));
-            }
-        });
-        found.await.map_err(io::Error::other)?
     }
 }
