@@ -236,10 +236,15 @@ fn space_in_blocks(total: u64, free: u64, block_bytes: u64) -> Space {
     Space { total_bytes: bytes(total), free_bytes: bytes(free) }
 }
 
-/// A file system that has no direct I/O refuses the flag, and the file stays buffered.
+/// A file system that has no direct I/O refuses the flag, and the file stays buffered. So it does if
+/// direct I/O needs larger blocks than ours. Linux before 6.1 tells no alignment, and has no such sectors.
 #[cfg(target_os = "linux")]
 fn bypass_cache(file: &fs::File) {
-    let _ = rustix::fs::fcntl_setfl(file, OFlags::DIRECT);
+    use rustix::fs::{AtFlags, StatxFlags, statx};
+    let found = statx(file, c"", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    if !found.is_ok_and(|it| it.stx_dio_offset_align as usize > BLOCK_BYTES) {
+        let _ = rustix::fs::fcntl_setfl(file, OFlags::DIRECT);
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
