@@ -124,6 +124,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind with its uploads, and its disks are filling"
           action: Its log has the object store's answer. `hawser node --check` tries the store.
+      - alert: HawserTieredRecordsUnreadable
+        expr: >
+          rate(hawser_object_store_failures_total[5m]) > 0.1 * rate(hawser_object_store_requests_total[5m])
+          or increase(hawser_object_store_corruptions_total[5m]) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read from the object store, so consumers of old records wait"
+          action: Its log has the store's answer, and `hawser verify` names the objects that are lost.
       - alert: HawserDiskFilling
         expr: >
           hawser_disk_free_bytes / hawser_disk_size_bytes < 0.25

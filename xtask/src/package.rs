@@ -2,11 +2,12 @@
 
 mod training;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use hawser_stock::{cargo, require, root, run};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -69,7 +70,7 @@ fn debian_package(binary: &Path, out: &Path) -> Result<()> {
     let architecture = run(Command::new("dpkg").arg("--print-architecture"))?;
     let control = format!(
         "Package: hawser\nVersion: {VERSION}\nArchitecture: {}\nSection: net\nPriority: optional\n\
-         Maintainer: The Hawser authors\nDepends: passwd\n\
+         Maintainer: The Hawser authors\nDepends: ca-certificates, passwd\n\
          Description: message broker that speaks Kafka's protocol and keeps what it acknowledges\n",
         architecture.trim()
     );
@@ -86,12 +87,21 @@ fn image(binary: &Path, out: &Path) -> Result<()> {
         ["context", "store", "state", "archive"].map(|it| scratch.path().join(it));
     install(binary, &context.join("hawser"), "755")?;
     fs::create_dir(context.join("data"))?;
+    fs::write(context.join("ca-certificates.crt"), public_authorities()?)?;
     let mut buildah = Command::new("buildah");
     buildah.args(["--storage-driver", "vfs", "--root"]).arg(store).arg("--runroot").arg(state);
     buildah.args(["build", "--file"]).arg(root().join("deploy/Containerfile")).arg("--tag");
     buildah.arg(format!("docker-archive:{}:hawser:{VERSION}", archive.display()));
     run(buildah.arg(context))?;
     install(&archive, &out.join(format!("hawser-{VERSION}-image.tar")), "644")
+}
+
+/// Mozilla's list, as Debian ships it. This machine's own bundle may have private authorities too.
+fn public_authorities() -> Result<String> {
+    let files = fs::read_dir("/usr/share/ca-certificates/mozilla")
+        .context("the image needs Debian's package ca-certificates")?;
+    let paths = files.map(|it| Ok(it?.path())).collect::<Result<BTreeSet<_>>>()?;
+    paths.into_iter().map(|it| Ok(fs::read_to_string(it)? + "\n")).collect()
 }
 
 fn install(from: &Path, to: &Path, mode: &str) -> Result<()> {
@@ -112,6 +122,14 @@ mod tests {
         let has = |mode, path| files.lines().any(|it| it.starts_with(mode) && it.ends_with(path));
         assert!(has("-rwxr-xr-x root/root", "./usr/bin/hawser"), "{files}");
         assert!(has("-rw-r--r-- root/root", "/systemd/system/hawser.service"), "{files}");
+        Ok(())
+    }
+
+    #[test]
+    fn the_image_is_given_the_public_authorities() -> Result<()> {
+        let steps = fs::read_to_string(root().join("deploy/Containerfile"))?;
+        assert!(steps.contains("COPY ca-certificates.crt /etc/ssl/certs/ca-certificates.crt"));
+        assert!(public_authorities()?.matches("-----BEGIN CERTIFICATE-----\n").count() > 50);
         Ok(())
     }
 

@@ -11,7 +11,8 @@ kind: PodDisruptionBudget
 metadata:
   name: {{ .Release.Name }}
 spec:
-  maxUnavailable: 1
+  # With maxUnavailable, Kubernetes would not count a StatefulSet whose only pod is gone.
+  minAvailable: {{ sub $nodes 1 }}
   selector:
     matchLabels: {{ toJson $labels }}
 {{- range list $controllers $brokers }}

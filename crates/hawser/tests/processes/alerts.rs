@@ -30,6 +30,14 @@ const TROUBLES: &[(&str, &[Series])] = &[
     ("HawserControllerMissing", &[("hawser_cluster_controllers_missing{}", "1x60")]),
     ("HawserDiskOffline", &[("hawser_disk_online{}", "0x60")]),
     ("HawserUploadsBehind", &[("hawser_tier_upload_overdue_seconds{}", "0+60x60")]),
+    (
+        "HawserTieredRecordsUnreadable",
+        &[
+            ("hawser_object_store_failures_total{}", "0+5x60"),
+            ("hawser_object_store_requests_total{}", "0+10x60"),
+        ],
+    ),
+    ("HawserTieredRecordsUnreadable", &[("hawser_object_store_corruptions_total{}", "0+1x60")]),
     ("HawserMirrorInTrouble", &[("hawser_mirror_troubles{}", "1x60")]),
     ("HawserMirrorBehind", &[("hawser_mirror_lag_seconds{}", "0+60x60")]),
     ("HawserDiskSlow", &[(r#"hawser_cluster_slow_disk_wait_seconds{broker="2"}"#, "0.3x60")]),

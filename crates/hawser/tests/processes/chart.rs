@@ -128,6 +128,8 @@ fn the_charts_nodes_take_their_zones_serve_prometheus_and_are_counted_by_the_bud
             ensure!(budget["expectedPods"] == 4 && budget["disruptionsAllowed"] == 1, "{budget}");
             Ok(())
         })?;
+        // Only a fixed number holds while a StatefulSet has no pod left.
+        assert_eq!(kubernetes.get("poddisruptionbudget hawser")?["spec"]["minAvailable"], 3);
 
         let certificate = kubernetes.get("secret hawser-tls")?["data"].clone();
         helm(kubernetes, "upgrade", &values)?;
