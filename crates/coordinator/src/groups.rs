@@ -221,3 +221,17 @@ impl Machine for Groups {
 fn check_group_id(id: &str) -> Result<(), ErrorCode> {
     if id.is_empty() { Err(ErrorCode::InvalidGroupId) } else { Ok(()) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the deleted group is kept")]
+    fn a_standby_forgets_a_group_whose_records_are_all_deleted() {
+        let (mut standby, tombstone) = (Groups::default(), Item::Deletion.key("job"));
+        let records = vec![tombstone.clone().with_empty_value(), tombstone];
+        standby.replay(&Entry::Records(records)).unwrap();
+        assert!(standby.groups.is_empty(), "the deleted group is kept");
+    }
+}

@@ -28,4 +28,5 @@ scripts! { expect_success:
 
 scripts! { expect_failure:
     impatient_consumer_gets_nothing_from_a_slow_disk
+    standbys_that_cannot_talk_pass_for_healthy
 }
