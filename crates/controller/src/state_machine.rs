@@ -29,6 +29,7 @@ mod in_doubt;
 mod index;
 mod leadership;
 mod limits;
+mod linking;
 mod liveness;
 mod log_start;
 mod mirrors;

@@ -149,8 +149,8 @@ impl ControllerLoop {
             if has_started && !std::mem::replace(&mut is_ready, true) {
                 self.lifecycle.advance(Role::Controller, Phase::Running);
             }
+            self.lifecycle.set_impaired(Role::Controller, controller.is_stalled());
             if !is_broker {
-                self.lifecycle.set_impaired(controller.is_stalled());
                 configs.news(controller.cluster()).inspect(|it| crate::log::follow(it));
                 self.authenticator.learn(controller.cluster(), false);
             }

@@ -170,10 +170,11 @@ async fn health(State(node): Node) -> Json<Health> {
 }
 
 async fn ready(node: Node, uri: Uri) -> (StatusCode, Json<Health>) {
+    let is_whole = node.lifecycle.state().is_whole();
     let (collector, mut health) = (Arc::clone(&node.status_collector), health(node).await);
     if health.ready && uri.query() == Some(api::IN_SYNC) {
         let asking = collector.thread.clone().spawn(collector.is_in_sync(health.node));
-        health.ready = asking.await.unwrap_or(false);
+        health.ready = is_whole && asking.await.unwrap_or(false);
     }
     (if health.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, health)
 }

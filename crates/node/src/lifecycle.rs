@@ -13,9 +13,10 @@ pub struct Lifecycle(watch::Sender<State>);
 pub struct State {
     pub broker: Option<Phase>,
     pub controller: Option<Phase>,
-    /// The broker has no disk that works, or has been fenced. On a node without a broker, the
-    /// controller's disk is stalled. Unlike a phase, this comes and goes.
-    pub is_impaired: bool,
+    /// The broker has no disk that works, or has been fenced. Unlike a phase, this comes and goes.
+    is_broker_impaired: bool,
+    /// The controller's disk is stalled.
+    is_controller_impaired: bool,
     /// Why the node cannot go on.
     pub fatal: Option<String>,
 }
@@ -24,7 +25,13 @@ impl Lifecycle {
     pub fn new(config: &Config) -> Self {
         let start = |role| config.has_role(role).then_some(Phase::Starting);
         let (broker, controller) = (start(Role::Broker), start(Role::Controller));
-        Self(watch::Sender::new(State { broker, controller, is_impaired: false, fatal: None }))
+        Self(watch::Sender::new(State {
+            broker,
+            controller,
+            is_broker_impaired: false,
+            is_controller_impaired: false,
+            fatal: None,
+        }))
     }
 
     pub fn state(&self) -> State {
@@ -47,9 +54,13 @@ impl Lifecycle {
         self.0.send_modify(|state| state.controller = Some(Phase::Starting));
     }
 
-    pub fn set_impaired(&self, is_impaired: bool) {
-        self.0.send_if_modified(|it| {
-            std::mem::replace(&mut it.is_impaired, is_impaired) != is_impaired
+    pub fn set_impaired(&self, role: Role, is_impaired: bool) {
+        self.0.send_if_modified(|state| {
+            let current = match role {
+                Role::Broker => &mut state.is_broker_impaired,
+                Role::Controller => &mut state.is_controller_impaired,
+            };
+            std::mem::replace(current, is_impaired) != is_impaired
         });
     }
 
@@ -77,6 +88,43 @@ impl State {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.has_started() && !self.is_impaired
+        self.works_as(if self.broker.is_some() { Role::Broker } else { Role::Controller })
+    }
+
+    /// Whether every role works, so that the other nodes can count on this one.
+    pub fn is_whole(&self) -> bool {
+        let roles = [Role::Broker, Role::Controller];
+        roles.into_iter().all(|role| self.phase(role).is_none() || self.works_as(role))
+    }
+
+    fn works_as(&self, role: Role) -> bool {
+        let is_impaired = match role {
+            Role::Broker => self.is_broker_impaired,
+            Role::Controller => self.is_controller_impaired,
+        };
+        self.phase(role) == Some(Phase::Running) && !is_impaired
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_whose_controller_does_not_work_serves_clients_but_is_not_whole() {
+        let state = |controller, is_controller_impaired| State {
+            broker: Some(Phase::Running),
+            controller,
+            is_broker_impaired: false,
+            is_controller_impaired,
+            fatal: None,
+        };
+        assert!(state(None, false).is_whole() && state(Some(Phase::Running), false).is_whole());
+        for (phase, is_stalled) in
+            [(Phase::Failed, false), (Phase::Starting, false), (Phase::Running, true)]
+        {
+            let state = state(Some(phase), is_stalled);
+            assert!(state.is_ready() && !state.is_whole(), "{state:?}");
+        }
     }
 }

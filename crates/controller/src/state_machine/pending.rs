@@ -340,6 +340,11 @@ impl PendingImage {
         !misses(one, other) && !misses(other, one)
     }
 
+    pub fn has_broken_links(&self) -> bool {
+        let is_up = |id: &NodeId| self.cluster.is_up(*id);
+        self.unreachable.iter().any(|(from, others)| is_up(from) && others.iter().any(is_up))
+    }
+
     /// See [`Racks::refresh`].
     pub fn refresh_racks(&mut self, usable: Vec<NodeId>) {
         self.racks.refresh(&self.cluster, &self.index, usable);

@@ -58,6 +58,8 @@ impl StatusSources<'_> {
                 u32::from(partition.leader.is_some() && in_sync < partition.min_isr.into());
             by_danger.entry(in_sync).or_default().push(id);
         }
+        let linking = super::linking::brokers(pending);
+        spare_brokers.retain(|it| !linking.contains(it));
         let poorly_spread = &pending.racks().poorly_spread;
         let as_requested = poorly_spread.iter().filter(|&&id| is_as_requested(pending, id)).count();
         let totals = Totals {

@@ -53,3 +53,17 @@ fn a_controller_may_not_stop_while_another_is_missing() -> Result<()> {
     say(&cluster, "may-stop 1001 --wait 1m")?;
     cluster.finish()
 }
+
+#[test]
+fn neither_of_two_controllers_may_ever_stop() -> Result<()> {
+    let cluster = Cluster::builder().brokers(1).controllers(2).start()?;
+    for node in [1001, 1002] {
+        let output = command(&cluster, &format!("may-stop {node} --wait 1h")).output()?;
+        let said = String::from_utf8(output.stdout)?;
+        assert!(
+            output.status.code() == Some(2) && said.contains("however long you wait"),
+            "{said}"
+        );
+    }
+    cluster.finish()
+}

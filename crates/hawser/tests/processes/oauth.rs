@@ -286,6 +286,8 @@ fn a_broker_that_can_admit_no_client_takes_no_leader_back() -> Result<()> {
     };
     let said = String::from_utf8(status("status")?.stdout)?;
     assert!(said.starts_with("DEGRADED") && said.contains("admit no token: 1."), "{said}");
+    let said = String::from_utf8(status("may-stop 2")?.stdout)?;
+    assert!(said.starts_with("Do not stop") && said.contains("cannot get: 1"), "{said}");
 
     issuer.signal(Signal::CONT)?;
     wait_until("its leaders' return", leads)?;

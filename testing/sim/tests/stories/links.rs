@@ -430,3 +430,19 @@ fn writes_go_on_in_a_ring_of_one_way_links() {
 
     sim.write(&truck.pack("first"));
 }
+
+#[test]
+fn a_leader_whose_followers_cannot_reach_each_other_is_not_spare() {
+    let mut sim = Sim::with(short_memory(4));
+    sim.create_partition_with([A, B, C], &[]);
+    let other = sim.create_partition_with([B, D, C], &[]);
+    let mut truck = sim.sender(other);
+    sim.run_for(seconds(2));
+    assert_eq!(status(&mut sim, A).spare_brokers, [A, B, C, D]);
+
+    cut(&mut sim, B, C);
+    sim.write(&truck.pack_keyed("truck-7", Some("parked")));
+    sim.run_for(seconds(15));
+
+    assert!(!status(&mut sim, A).spare_brokers.contains(&A));
+}

@@ -45,7 +45,7 @@ pub struct Status {
     /// The partitions most at risk come first. A long list is cut short, but `totals` counts them
     /// all.
     pub under_replicated: Vec<UnderReplicatedPartition>,
-    /// The brokers that no under-replicated partition needs for its writes, or for a second copy.
+    /// The brokers that no partition which is under-replicated, or has a broken link, needs for its writes, or for a second copy.
     #[serde(default)]
     pub spare_brokers: Vec<NodeId>,
     /// The moves in progress. A long list is cut short.
