@@ -1,6 +1,6 @@
 # Fewer barriers, and what plain use may be spared
 
-Date: 2027-01-10. Status: current. It amends [the one rule](one-rule-for-late-requests.md).
+Date: 2027-01-10. Status: closing ahead and the refusals of plain use [are gone](late-requests-do-no-harm.md). It amends [the one rule](one-rule-for-late-requests.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One rule for late requests
 
-Date: 2027-01-10. Status: current, but [a later entry](late-requests-and-plain-use.md) has fewer barriers, and keeps more late deletions out. It replaces the rule of [abandoned requests](abandoned-requests.md), and keeps the barriers of [late requests](late-requests.md).
+Date: 2027-01-10. Status: current for transactions, with [fewer barriers](late-requests-and-plain-use.md). For admin requests and commits, [a later rule](late-requests-do-no-harm.md) has replaced it. It replaces the rule of [abandoned requests](abandoned-requests.md), and keeps the barriers of [late requests](late-requests.md).
 
 ## The problem
 

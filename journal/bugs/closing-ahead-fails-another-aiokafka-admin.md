@@ -1,6 +1,6 @@
 # A change of configs can fail another process's aiokafka admin client
 
-Status: not fixed
+Status: fixed, other
 
 Nothing is lost, and a repeat is taken. Found by a tester.
 
@@ -9,6 +9,6 @@ The two raised it in 3 of 464 changes. Against Kafka 4.4 none of 720 rounds and 
 
 **Cause.** Each change [closes ahead](../late-requests-and-plain-use.md#closing-ahead) the admin connections with the same user, client id and address. All aiokafka processes have one default client id, and a request that crosses the closure is not repeated.
 
-**Why it stays.** Without the closure, a lone aiokafka client failed 24 of 40 times to lower a retention. Nothing in a request tells one process from another. The error needs a request within about a round trip of the closure, so it is rare at a usual rate of changes.
+**Fix.** By [the rule that does no harm](../late-requests-do-no-harm.md), nothing is closed ahead.
 
-**What to do.** Give each process a `client_id` of its own.
+**Test.** `two_tools_that_take_turns_at_random_chores_meet_no_error_and_no_closure`.

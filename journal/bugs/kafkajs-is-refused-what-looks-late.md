@@ -40,3 +40,5 @@ Other clients repeat such a request unseen. KafkaJS repeats no EndTxn, and loses
 | Ask the client for proof | KafkaJS keeps a connection after a timeout, so it passes any probe. [Probing that nothing has come behind a write](concurrent-sends-of-kafkajs-fail-the-probe.md) failed its concurrent sends |
 | Refuse in a way that it repeats | It then spreads its records without keys anew, and loses some. Records with keys are refused that way |
 | Close the connection beforehand | The broker does not know whose it is, and [a busy producer lost records by it](../abandoned-requests.md) |
+
+**Taking its EndTxn was considered again,** since KafkaJS never repeats one. But an idle connection shows only that its client gives no name and uses version 1, which is also true of kafka-python 2, and of older sarama by its default versions. Those do repeat it, so the guess could commit half of their transaction. It was not built.

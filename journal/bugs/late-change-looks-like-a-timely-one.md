@@ -2,19 +2,14 @@
 
 Status: not fixed
 
-Fixed where the request undoes another connection's change. A late `retention.ms` or DeleteRecords deleted 100 of 100 later records, and a late commit set offset 90 back to 10.
+A late `retention.ms` or DeleteRecords deleted 100 of 100 later records, and a late commit set offset 90 back to 10.
 
-**Cause.** A request in doubt was taken after a probe or a repeat. A proxy feigns both. We had written that no fix could work, but had shown only that late and timely requests look alike.
+**Cause.** A request in doubt is taken after a probe, which a proxy can feign.
 
-**Fix.** [Its connection is closed](../one-rule-for-late-requests.md#the-rule), and only a live client comes back.
+**What was tried.** [Refusing whatever would undo a change](../one-rule-for-late-requests.md#the-rule) kept most of these out, but lost records and failed calls with no fault at all.
 
-**What is left.** A request that is only probed can pass behind a proxy that keeps its connection open, or if its client keeps the connection through a cut of under 11 s.
-[Each such case has a twin](../one-rule-for-late-requests.md#what-is-left-and-why-no-rule-cures-it) that a refusal would fail every time:
+**Fixed in part.** [The probe now looks for the closure](../late-requests-do-no-harm.md) that a proxy passes on, and the admin calls of Java, franz-go and the `hawser` command are kept out even without one.
 
-- the deletion of a topic, a group or records that nobody has repeated, unless its client repeats it unseen, and its connection has [been idle](../late-requests-and-plain-use.md#a-connection-that-has-idled);
-- a connection's first request, if the proxy connects late and no ApiVersions came before it, and any request over HTTP;
-- a change that the same client id has reversed at another broker, unless it lowers a retention or comes from Java or franz-go;
-- an operator's rewind, or a first commit or idempotent first batch for a re-created topic;
-- a change whose rival only an earlier controller or leader knew.
+**What is left.** Any other overtaken request passes if a proxy withholds the closure for longer than the probe waits, or if its client keeps the connection through a cut of under 11 s. [Each has a timely twin](../late-requests-do-no-harm.md#what-passes-late-and-its-timely-twin).
 
-**Tests.** `late_requests/proxied.rs` has the fixed cases. It has expected failures too, as is `a_deletion_that_a_proxy_held_up_spares_a_topic_that_has_been_created_since`.
+**Tests.** `late_requests/closures.rs` has the fixed cases. The expected failures are listed with their twins.

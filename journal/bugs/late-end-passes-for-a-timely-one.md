@@ -23,4 +23,5 @@ The test is `the_first_request_of_a_delayed_connection_neither_ends_a_transactio
 **Tests.** `a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator` was an expected failure. `a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it` still is one.
 
 **Review.** The first case remained for versions 0 and 1, and [is fixed for them too](late-end-of-an-old-version-is-trusted.md). The argument for the second holds.
-By its source, KafkaJS is such a client where there is neither TLS nor a login: it sends ApiVersions only on its first connection.
+We took KafkaJS for such a client, since it sends ApiVersions only on its first connection. That was wrong: by its source (`eosManager`), an EndTxn that fails leaves it in a state from which no transaction begins, so its epoch has no next transaction.
+No stock client has shown the bug. A first EndTxn is now also held for 50 ms, so it takes a proxy that connects late and withholds the closure too.

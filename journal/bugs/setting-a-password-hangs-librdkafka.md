@@ -1,8 +1,9 @@
 # Setting a user's password can hang its transactional librdkafka producers
 
-Status: open
+Status: fixed, other
 
-**Half cured.** At `daeca043`, six of eight librdkafka producers that sent offsets three times in a transaction still hung after new passwords. None hung that sent them once.
+**First half cured.** At `daeca043`, six of eight librdkafka producers that sent offsets three times in a transaction still hung after new passwords. None hung that sent them once.
+Now the group's coordinator asks the transaction's at each of librdkafka's commits of offsets, so from level 7 on each is watched. That costs one round trip between brokers for each but a transaction's first. The test is `librdkafkas_connection_is_closed_if_its_offsets_do_not_follow`.
 
 A hang in plain use, which `f8a60b92` has too. Broken promise P1. Nothing is lost. Found by a tester of the clients.
 

@@ -42,3 +42,5 @@ And without a fault, with listings between the calls:
 **Also fixed.** A large Metadata answer, which is built in slices, named the lowest broker even to Java.
 
 **Tests.** `all_brokers_name_the_one_that_takes_a_clients_changes_while_it_is_up`, `another_client_and_a_later_process_are_told_of_a_controller_that_they_have_reached`, `a_client_that_is_cut_off_from_its_controller_is_told_of_another` and `java_is_told_of_a_controller_that_it_has_reached`.
+
+**Since.** A claim kept a client at a broker that it could no longer reach. Claims went with [the rule that does no harm](../late-requests-do-no-harm.md), and each broker names itself: `each_broker_names_itself_as_the_controller_also_to_a_client_that_has_made_a_change`.

@@ -178,8 +178,8 @@ impl Broker {
         let env = &mut self.shared.env();
         match event {
             Event::Connected { connection, client, user, listener } => {
+                self.coordinators.late_mut().connect(connection, &user.name, env.view);
                 self.requests.connect(connection, (client, listener), user, env.view);
-                self.coordinators.late_mut().connect(connection, env.view);
             }
             Event::Software { connection, greeting } => {
                 self.requests.note_software(connection, &greeting);
@@ -194,7 +194,7 @@ impl Broker {
             Event::Request { id, request } => {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
             }
-            Event::Silent(it) => self.coordinators.late_mut().note_silence(env, it),
+            Event::Silent(it) => self.coordinators.late_mut().note_silence(it, env.view.now()),
             Event::Disconnected(connection) => {
                 self.requests.disconnect(env.out, connection);
                 self.replicas.withdraw_reads(env, connection);
@@ -205,11 +205,26 @@ impl Broker {
             {
                 env.out.push(Effect::Answer { id, reply: None })
             }
-            Event::Ask { id, rights, author, request } => {
+            // Its client has seen nothing yet. It is told how far the metadata has come, and asks again.
+            Event::Ask { id, seen: Some(0), request, .. }
+                if !request.is_harmless_to_repeat() && env.view.cluster.position.index > 0 =>
+            {
+                let reply = Some(hawser_protocol::peer::admin::Reply::Overtaken(
+                    env.view.cluster.position.index,
+                ));
+                env.out.push(Effect::Answer { id, reply })
+            }
+            Event::Ask { id, rights, author, request, seen } => {
                 let author = author.inspect(|it| it.asks(&env.view.cluster, &request));
-                operator::ask(env, (id, author.is_some()), &rights, request, |view, producer| {
-                    self.coordinators.doubts_of(view, self.replicas.replicas(), producer)
-                })
+                operator::ask(
+                    env,
+                    (id, author.is_some(), seen),
+                    &rights,
+                    request,
+                    |view, producer| {
+                        self.coordinators.doubts_of(view, self.replicas.replicas(), producer)
+                    },
+                )
             }
             Event::Probed { id, at } => {
                 env.out.end_probe(id, at.is_some_and(|at| changes::is_fresh(env.view, at)))
@@ -262,12 +277,7 @@ impl Broker {
             }
             Message::Detour { to, .. } => env.out.send(to, message),
             Message::AccessVersion(_) | Message::AccessReport(_) => {}
-            Message::CloseAhead(client) => {
-                self.requests.close_ahead(env.out, self.coordinators.late(), client)
-            }
-            Message::ClientClaim { client, is_held } => {
-                self.coordinators.late_mut().note_claim(from, (client, is_held), env.view.now());
-            }
+            Message::CloseAhead(_) | Message::ClientClaim { .. } => {}
             Message::Ping => links::answer_ping(env, from),
             Message::Fenced(position) => self.links.learn_of_fencing(position),
             Message::Pong => {
@@ -311,7 +321,9 @@ impl Broker {
             (Waiter::Operator(id), outcome) => {
                 env.out.push(Effect::Answer { id, reply: outcome.answer() })
             }
-            (Waiter::Change(change), outcome) => changes::resume(env, change, outcome),
+            (Waiter::Change(change), outcome) => {
+                changes::resume(env, self.coordinators.late_mut(), change, outcome)
+            }
             (Waiter::Parked(connection), outcome) => {
                 self.with_requests(|it, cx| it.unpark(cx, connection, outcome))
             }

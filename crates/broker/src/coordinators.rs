@@ -219,15 +219,16 @@ impl Coordinators {
         &mut self,
         env: &mut Env,
         replicas: &ReplicaManager,
-        writer: Writer,
+        (writer, must_ask): (Writer, bool),
         partition: PartitionId,
         waiter: RequestItem,
     ) {
         let replicas = replicas.replicas();
         let leading = |it| replicas.leading(env.view.config.id, it).ok();
-        let must_ask = writer.protocol == Protocol::V1
-            && (env.view.cluster.partition(partition).and_then(leading))
-                .is_some_and(|it| self.late().lacks_last_abort(it, writer.producer.id));
+        let must_ask = must_ask
+            || writer.protocol == Protocol::V1
+                && (env.view.cluster.partition(partition).and_then(leading))
+                    .is_some_and(|it| self.late().lacks_last_abort(it, writer.producer.id));
         self.partition_adds.request(env, replicas, (writer, must_ask), partition, waiter);
     }
 

@@ -38,6 +38,9 @@ pub enum Proof {
     /// Its machine has also acknowledged the answer's first byte. That takes a round trip, and often
     /// 40 ms more. It is fresh only the first time for each request.
     Acknowledged,
+    /// The connection is also still open after this long. A proxy acknowledges the byte for a client that has gone,
+    /// but passes its closure on.
+    StaysOpen(std::time::Duration),
     /// The connection is closed as by [`Effect::Close`], and the client has then closed its own end. So it
     /// will send nothing more there. The probe ends within a bounded time in any case.
     Closed,
@@ -57,8 +60,6 @@ pub enum Effect {
     },
     /// Closes a client's connection, if it is still open, once its requests have been answered.
     Close(ConnectionId),
-    /// The same, but so that the client's next write fails at once. Unsent responses are lost.
-    Reset(ConnectionId),
     /// Finds out whether a client still waits. It must get exactly one [`Event::Probed`](crate::Event::Probed).
     Probe {
         id: u64,

@@ -49,6 +49,8 @@ pub enum Event {
         /// `None` if the node asks on its own behalf.
         author: Option<Author>,
         request: admin::Request,
+        /// The index of the metadata log that the client had heard of when it sent this, if it says so.
+        seen: Option<u64>,
     },
     /// How long ago the first record from this offset on was appended, for [`Effect::Age`](crate::Effect::Age).
     AskAge {

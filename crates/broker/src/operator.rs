@@ -9,7 +9,7 @@ use hawser_model::metadata::Cluster;
 use hawser_model::{ProducerId, TopicId};
 use hawser_protocol::kafka::{self, ErrorCode, RequestBody};
 use hawser_protocol::peer::admin::{MirrorChange, Rejection, Reply, Request, TransactionInDoubt};
-use hawser_protocol::peer::control::LEASE;
+use hawser_protocol::peer::control::{AsOf, LEASE};
 
 use crate::coordinators::check_size_if_internal;
 use crate::env::Env;
@@ -23,7 +23,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn ask(
     env: &mut Env,
-    (id, has_client): (u64, bool),
+    (id, has_client, seen): (u64, bool, Option<u64>),
     rights: &Rights,
     request: Request,
     in_doubt: impl FnOnce(&View, ProducerId) -> Vec<TransactionInDoubt>,
@@ -46,9 +46,14 @@ pub fn ask(
         (_, Request::Operate { .. }, Some(wait)) if wait.has_a_command() => {
             Reply::Waiting(wait.clone().into())
         }
-        // Nothing says since when the client has waited.
+        // A client that says what it has seen is refused if it is overtaken, and asks again. Any other is probed.
         (_, request, _) if has_client => {
-            let sent = Sent { as_of: Default::default(), at: Some(env.view.clock.outside()) };
+            let sent = Sent {
+                as_of: AsOf { index: seen.unwrap_or(0), ..AsOf::default() },
+                at: seen.is_none().then(|| env.view.clock.outside()),
+                is_whole: seen.is_some(),
+                ..Sent::default()
+            };
             return changes::ask(
                 env,
                 (Caller::Http(id), sent),

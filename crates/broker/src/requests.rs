@@ -48,9 +48,8 @@ use hawser_protocol::kafka::{
 use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_config_resources};
 pub use self::prefetching::written_by;
 use crate::config::ListenerId;
-use crate::event::{Caller, ConnectionId, Effect, Greeting, Proof, RequestId};
+use crate::event::{Caller, ConnectionId, Effect, Greeting, RequestId};
 use crate::input::Event;
-use crate::late::Late;
 use crate::late::table::Action;
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
@@ -132,14 +131,6 @@ impl Requests {
             .for_each(|it| out.push(Effect::Close(it)));
     }
 
-    /// See [`hawser_protocol::peer::Message::CloseAhead`].
-    pub fn close_ahead(&self, out: &mut Outbox, late: &Late, client: u64) {
-        for it in self.connections.of_admins().filter(|it| late.program_of(it.id()) == Some(client))
-        {
-            out.push(if it.profile.needs_reset { Effect::Reset } else { Effect::Close }(it.id()));
-        }
-    }
-
     /// While the broker's lease is in doubt, only the admin is served.
     pub fn doubt_rights(&mut self, is_in_doubt: bool) {
         self.connections.are_rights_in_doubt = is_in_doubt;
@@ -181,19 +172,15 @@ impl Requests {
             return;
         }
         match doubts::judge(cx, id, (sender, &rights), &request) {
-            Action::Take => {}
-            Action::Probe => {
+            (Action::Take, _) => {}
+            (Action::Probe, proof) => {
                 self.parked.insert(id.connection, vec![(id, request)]);
-                let waiter = Waiter::Parked(id.connection);
-                return cx.out().probe(Caller::Kafka(id), Proof::Acknowledged, waiter);
+                return cx.out().probe(Caller::Kafka(id), proof, Waiter::Parked(id.connection));
             }
-            Action::Refuse => {
+            (Action::Refuse, _) => {
                 let response = match request.body {
-                    RequestBody::OffsetCommit(it) if sender.profile.repeats_after_error => {
-                        offset_commit::refusal_if_late(it)
-                    }
-                    RequestBody::DeleteRecords(it) if sender.profile.repeats_after_error => {
-                        delete_records::refusal_if_late(&it)
+                    RequestBody::OffsetCommit(it) if !sender.profile.hides_refused_commit => {
+                        offset_commit::refusal_if_late(&it)
                     }
                     _ => Response::HangUp,
                 };
@@ -245,13 +232,19 @@ impl Requests {
 
     /// Serves the requests that have waited for a probe or a coordinator, unless their client has gone.
     pub fn unpark(&mut self, cx: &mut Context, connection: ConnectionId, outcome: Outcome) {
-        let view = cx.view;
-        match outcome {
-            Outcome::Due => {}
-            Outcome::Probed(true) => cx.late_mut().note_proof(connection, view),
+        let (view, mut parked) = (cx.view, self.parked.remove(&connection).unwrap_or_default());
+        match (outcome, parked.first().map(|it| &it.1.body)) {
+            (Outcome::Due, _) => {}
+            (Outcome::Probed(true), _) => cx.late_mut().note_proof(connection, view),
+            // A leave may be behind it, and must still be served.
+            (_, Some(RequestBody::OffsetCommit(it))) => {
+                let response = offset_commit::refusal_if_late(it);
+                cx.out().push(Effect::Respond { id: parked.remove(0).0, response });
+                cx.out().push(Effect::Close(connection));
+            }
             _ => self.connections.close(connection),
         }
-        for (id, request) in self.parked.remove(&connection).unwrap_or_default() {
+        for (id, request) in parked {
             self.serve(cx, id, request);
         }
     }
@@ -390,11 +383,11 @@ fn handle(
         OffsetFetch(it) => {
             offset_fetch::handle(cx, &rights, profile, version, it).map(Waiting::OffsetFetch)
         }
-        OffsetDelete(it) => respond(group_admin::delete_offsets(cx, sender, &rights, it)),
+        OffsetDelete(it) => respond(group_admin::delete_offsets(cx, &rights, it)),
         ListGroups(it) => listing::groups(cx, rights, version, it).map(Waiting::Listing),
         DescribeGroups(it) => respond(group_admin::describe(cx, &rights, version, it)),
         ConsumerGroupDescribe(it) => respond(group_admin::describe_consumers(cx, &rights, it)),
-        DeleteGroups(it) => group_admin::delete(cx, sender, rights, it).map(Waiting::DeleteGroups),
+        DeleteGroups(it) => group_admin::delete(cx, rights, it).map(Waiting::DeleteGroups),
 
         ShareGroupHeartbeat(it) => {
             respond(share_membership::heartbeat(cx, &rights, sender, header, it))

@@ -62,6 +62,11 @@ pub struct Sent {
     pub as_of: AsOf,
     /// When it came. `None` if it may have been held up by a cut, or a pause of this broker.
     pub at: Option<Now>,
+    /// How long to wait for its client's closure, if it is overtaken and would destroy records.
+    pub patience: Option<std::time::Duration>,
+    pub repeats_unseen: bool,
+    /// It is all that its client has asked for, so it may be refused.
+    pub is_whole: bool,
 }
 
 /// A client's change on its way to the controller. It waits for a probe, or for the controller.

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 
 use hawser_model::metadata::{AccessChange, Cluster};
-use hawser_model::{FeatureLevel, Nonce, PartitionId, TopicId, TopicSetting, hash_of};
+use hawser_model::{FeatureLevel, Nonce, PartitionId, TopicId, hash_of};
 use hawser_protocol::peer::admin::{ConfigChange, Edit, Operation, Reply, Request};
 use hawser_protocol::peer::control::{AsOf, AskId};
 
@@ -22,7 +22,13 @@ use self::Use::*;
 /// With this many, all subjects count as just changed, and are forgotten.
 const MOST_SUBJECTS: usize = 100_000;
 
+/// A client that is refused repeats its change on another of its connections, which may be as old. After this many
+/// copies it is only overtaken, or a large cluster would use its retries up. No stock client leaves as many unanswered.
+const MOST_UNDOING_COPIES: u32 = 4;
+
 pub struct Overtaking {
+    /// How often each client's request has been found to undo something, since it was last served.
+    undoing: BTreeMap<(Option<u64>, u64), u32>,
     /// The last change of each subject.
     changes: BTreeMap<Subject, Change>,
     /// Any other subject may have been changed up to this index.
@@ -65,7 +71,7 @@ enum Use {
 
 impl Overtaking {
     pub fn after(index: u64) -> Self {
-        Self { changes: BTreeMap::new(), forgotten: index }
+        Self { undoing: BTreeMap::new(), changes: BTreeMap::new(), forgotten: index }
     }
 
     /// Notes a request that is about to be served at `index`, or returns its refusal.
@@ -78,11 +84,11 @@ impl Overtaking {
         if request.is_harmless_to_repeat() {
             return None;
         }
-        if self.changes.len() > MOST_SUBJECTS {
+        if self.changes.len() + self.undoing.len() > MOST_SUBJECTS {
             *self = Self::after(index);
         }
         let contents = hash_of(hawser_format::encode(request, FeatureLevel::NEWEST));
-        let AsOf { index: since, connection, client } =
+        let AsOf { index: since, connection, client, is_doubted } =
             as_of.unwrap_or(AsOf { index: u64::MAX, ..AsOf::default() });
         let Subjects(subjects) = Subjects::of(cluster, request);
         let author = connection.map(|it| hash_of((id.boot, it)));
@@ -98,17 +104,26 @@ impl Overtaking {
         let is_by_same_client =
             |it: &Change| client.is_none() || it.client == client && it.broker != id.boot;
         let conflicts = subjects.iter().map(|(subject, usage)| match self.changes.get(subject) {
-            None => self.forgotten,
-            Some(last) if !is_rival(last) || may_repeat && last.contents == contents => 0,
+            None => (self.forgotten, false),
+            Some(last) if !is_rival(last) || may_repeat && last.contents == contents => (0, false),
             Some(last) => match usage {
-                Destroys if author.is_some() => Reply::UNDOES,
-                Replaces | Follows if !is_by_same_client(last) => Reply::UNDOES,
-                _ => last.index,
+                Destroys if author.is_some() => (last.index, true),
+                Replaces | Follows => (last.index, !is_by_same_client(last)),
+                _ => (last.index, false),
             },
         });
-        if let Some(latest) = conflicts.max().filter(|&it| it > since) {
-            return Some(Reply::Overtaken(latest));
+        let (latest, undoes) =
+            conflicts.fold((0, false), |all, it| (all.0.max(it.0), all.1 || it.1));
+        if latest > since {
+            let is_few = |copies: &mut u32| {
+                *copies += 1;
+                *copies <= MOST_UNDOING_COPIES
+            };
+            let undoes = (undoes || is_doubted)
+                && is_few(self.undoing.entry((client, contents)).or_default());
+            return Some(Reply::Overtaken(if undoes { Reply::UNDOES } else { latest }));
         }
+        self.undoing.remove(&(client, contents));
         // Each is noted once, or the request would be taken for its own twin.
         let changed = subjects.into_iter().filter(|it| !matches!(it.1, Follows | Names));
         for subject in changed.map(|it| it.0).collect::<BTreeSet<_>>() {
@@ -146,8 +161,8 @@ impl Subjects {
                     all.add(Changes, ("topic", name));
                     all.add(Follows, ("deletion", name));
                     all.add_configs(hash_of(it.topic), it.replace_all, &it.edits);
-                    for key in ["retention.ms", "retention.bytes", "cleanup.policy"] {
-                        let Some(shortens) = shortens(cluster, it, key) else { continue };
+                    for key in ConfigChange::OF_RETENTION {
+                        let Some(shortens) = it.shortens(cluster, key) else { continue };
                         all.add(
                             if shortens { Destroys } else { Changes },
                             (hash_of(it.topic), key),
@@ -208,21 +223,6 @@ impl Subjects {
         self.add(if replaces_all { Replaces } else { Follows }, (of, "all configs"));
         edits.iter().for_each(|it| self.add(Replaces, (of, &it.0)));
     }
-}
-
-/// Whether it lowers this limit of the topic's retention, or changes its cleanup policy. A negative value sets no limit.
-/// `None` if it leaves that alone.
-fn shortens(cluster: &Cluster, change: &ConfigChange, key: &str) -> Option<bool> {
-    let setting = TopicSetting::named(key)?;
-    let old = setting.value_in(&cluster.topic(change.topic)?.settings);
-    let new = match change.edits.iter().find(|it| it.0 == key) {
-        Some((_, Edit::Set(value))) => value.clone(),
-        Some((_, Edit::Append(_) | Edit::Subtract(_))) => return Some(true),
-        None if !change.replace_all => return None,
-        _ => setting.value_in(&Default::default()),
-    };
-    let limit = |value: &str| value.trim().parse().unwrap_or(u64::MAX);
-    Some(if key == "cleanup.policy" { new != old } else { limit(&new) < limit(&old) })
 }
 
 fn of_access(change: &AccessChange) -> Subject {

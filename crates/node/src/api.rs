@@ -107,6 +107,10 @@ pub fn filled(path: &str, values: &[&dyn std::fmt::Display]) -> String {
     values.iter().fold(fixed.to_owned(), |path, value| format!("{path}/{value}"))
 }
 
+/// The header with which a request to [`ADMIN`] says which index of the metadata log its client has heard of, at first 0.
+/// If its subject may have changed since, nothing is done, and the reply `Overtaken` has the index to ask again with.
+pub const SEEN: &str = "hawser-seen";
+
 /// The header for [`hawser_access::NodeSecret::operators_token`], in Base64.
 pub const OPERATORS_TOKEN: &str = "hawser-operator";
 

@@ -185,6 +185,7 @@ async fn ask(
     Extension(rights): Extension<Rights>,
     Extension(author): Extension<Author>,
     Extension(line): Extension<Line>,
+    headers: axum::http::HeaderMap,
     Json(request): Json<admin::Request>,
 ) -> Result<Json<admin::Reply>, Refusal> {
     node.ensure_is(addressee)?;
@@ -192,7 +193,8 @@ async fn ask(
         ensure_awaited(&line).await?;
     }
     let silence = "no controller answered in time; the request may or may not have taken effect";
-    match node.broker()?.0.ask_for((author, line), rights, request).await {
+    let seen = headers.get(api::SEEN).and_then(|it| it.to_str().ok()?.parse().ok());
+    match node.broker()?.0.ask_for((author, line, seen), rights, request).await {
         Some(admin::Reply::Forbidden(why)) => Err(forbid(why.message)),
         Some(reply) => Ok(Json(reply)),
         None => Err((StatusCode::SERVICE_UNAVAILABLE, silence.to_owned())),

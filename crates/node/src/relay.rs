@@ -42,26 +42,28 @@ impl Relay {
 
     /// `None` if no controller answered in time.
     pub async fn ask(&self, rights: Rights, request: admin::Request) -> Option<admin::Reply> {
-        self.pass_on(None, None, rights, request).await
+        self.pass_on(None, (None, None), rights, request).await
     }
 
     /// The same for a client, whose changes are audited.
     pub async fn ask_for(
         &self,
-        (author, line): (Author, Line),
+        (author, line, seen): (Author, Line, Option<u64>),
         rights: Rights,
         request: admin::Request,
     ) -> Option<admin::Reply> {
         let author = audit::is_change(&request).then_some(author);
-        let reply = self.pass_on(author.clone(), Some(line), rights, request).await;
-        author.inspect(|it| it.hears(reply.as_ref()));
+        let reply = self.pass_on(author.clone(), (Some(line), seen), rights, request).await;
+        // A first try that only learns the index is no change.
+        let is_first_try = seen == Some(0) && matches!(reply, Some(admin::Reply::Overtaken(_)));
+        author.filter(|_| !is_first_try).inspect(|it| it.hears(reply.as_ref()));
         reply
     }
 
     async fn pass_on(
         &self,
         author: Option<Author>,
-        line: Option<Line>,
+        (line, seen): (Option<Line>, Option<u64>),
         rights: Rights,
         request: admin::Request,
     ) -> Option<admin::Reply> {
@@ -69,7 +71,7 @@ impl Relay {
             (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         self.waiting.lock().insert(id, sender);
         self.lines.lock().extend(line.map(|it| (id, (it, Handle::current()))));
-        self.events.send(Event::Ask { id, rights, author, request });
+        self.events.send(Event::Ask { id, rights, author, request, seen });
         reply.await.ok()
     }
 

@@ -55,10 +55,8 @@ pub enum Message {
     /// The version of the sender's users and ACLs. It answers a report of an earlier one.
     AccessVersion(control::AccessClaim),
     AccessReport(Box<control::AccessReport>),
-    /// The client with this hash has changed configs, or been refused a change. Its connections that serve only
-    /// administration are to be closed, since its next change would look late there.
+    /// Brokers of level 6 send this and the next, and they are ignored.
     CloseAhead(u64),
-    /// Whether the sender takes the changes of the client with this hash, and so is to be named as its controller.
     ClientClaim {
         client: u64,
         is_held: bool,

@@ -7,7 +7,6 @@ import sys
 from aiokafka import AIOKafkaConsumer, AIOKafkaProducer, TopicPartition
 from aiokafka.admin import AIOKafkaAdminClient, NewTopic
 from aiokafka.admin.config_resource import ConfigResource, ConfigResourceType
-from aiokafka.errors import KafkaConnectionError
 
 
 async def produce(bootstrap: str, topic: str, codec: str, transactional_id: str) -> None:
@@ -74,12 +73,7 @@ async def administer(bootstrap: str) -> None:
         assert not any(error[1] for error in errors), f"{line}: {errors}"
 
     while line := (await asyncio.to_thread(sys.stdin.readline)).strip():
-        try:
-            await carry_out(line)
-        except KafkaConnectionError:
-            if "HAS_RIVAL" not in os.environ:
-                raise
-            await carry_out(line)
+        await carry_out(line)
         print(line, flush=True)
     for committer in committers.values():
         await committer.stop()

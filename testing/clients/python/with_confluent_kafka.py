@@ -5,7 +5,7 @@ import sys
 import threading
 from collections import defaultdict
 
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
 # For each partition, the values that have been delivered and not yet printed.
@@ -78,17 +78,12 @@ def administer(bootstrap: str) -> None:
     admin = AdminClient({"bootstrap.servers": bootstrap})
     readers: dict[str, Consumer] = {}
     for line in map(str.strip, sys.stdin):
-        try:
-            if line.startswith("commit "):
-                _, topic, group, offset = line.split()
-                if group not in readers:
-                    readers[group] = Consumer({"bootstrap.servers": bootstrap, "group.id": group})
-                readers[group].commit(offsets=[TopicPartition(topic, 0, int(offset))], asynchronous=False)
-            else:
-                carry_out(admin, line)
-        except KafkaException as error:
-            if error.args[0].code() != KafkaError._TRANSPORT or "HAS_RIVAL" not in os.environ:
-                raise
+        if line.startswith("commit "):
+            _, topic, group, offset = line.split()
+            if group not in readers:
+                readers[group] = Consumer({"bootstrap.servers": bootstrap, "group.id": group})
+            readers[group].commit(offsets=[TopicPartition(topic, 0, int(offset))], asynchronous=False)
+        else:
             carry_out(admin, line)
         print(line, flush=True)
 

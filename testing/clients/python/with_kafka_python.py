@@ -6,7 +6,7 @@ import sys
 import threading
 
 from kafka import KafkaAdminClient, KafkaConsumer, KafkaProducer, OffsetAndMetadata, TopicPartition
-from kafka.errors import KafkaConnectionError, NoError
+from kafka.errors import NoError
 
 
 def report(value, place):
@@ -63,12 +63,7 @@ def consume(bootstrap, topic, group, _protocol):
 def administer(bootstrap: str) -> None:
     admin = KafkaAdminClient(bootstrap_servers=bootstrap)
     for line in map(str.strip, sys.stdin):
-        try:
-            carry_out(admin, line)
-        except KafkaConnectionError:
-            if "HAS_RIVAL" not in os.environ:
-                raise
-            carry_out(admin, line)
+        carry_out(admin, line)
         print(line, flush=True)
     admin.close()
 

@@ -38,11 +38,8 @@ impl Client {
     }
 
     /// It is connected to every broker, as any admin client is once it has listed the groups.
-    /// With a rival, its change can look like a late one. It may then repeat an order once, if its
-    /// library has raised the loss of the connection.
-    pub fn administrator(self, cluster: &Subject, has_rival: bool) -> Result<Program> {
+    pub fn administrator(self, cluster: &Subject) -> Result<Program> {
         let mut command = self.command()?;
-        command.envs(has_rival.then_some(("HAS_RIVAL", "1")));
         let mut program = Program::start(command.args(["administer", &cluster.bootstrap()]))?;
         program.order("list-groups").map(|()| program)
     }

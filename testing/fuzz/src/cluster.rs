@@ -165,7 +165,13 @@ impl Cluster {
 
     pub fn ask(&mut self, request: admin::Request) {
         let id = self.now.wall.get() as u64;
-        self.tell([Event::Ask { id, rights: Rights::UNLIMITED, author: None, request }]);
+        self.tell([Event::Ask {
+            id,
+            rights: Rights::UNLIMITED,
+            author: None,
+            request,
+            seen: None,
+        }]);
     }
 
     fn tell(&mut self, events: impl IntoIterator<Item = Event>) {

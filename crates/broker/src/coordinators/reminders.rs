@@ -8,21 +8,25 @@
 //! # Invariant
 //!
 //! A connection is closed only if its AddOffsetsToTxn has been followed neither by the question with which the
-//! group's coordinator admits the transaction's first offsets, nor by an EndTxn. A client that is not stuck sends its
+//! group's coordinator admits its offsets, nor by an EndTxn. A client that is not stuck sends its
 //! offsets at once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use hawser_coordinator::Granted;
-use hawser_model::{Instant, PartitionId, ProducerId};
+use hawser_model::{FeatureLevel, Instant, PartitionId, ProducerId};
 
 use crate::event::{ConnectionId, Effect};
 use crate::generations::Generations;
 use crate::outbox::Outbox;
+use crate::view::View;
 
 /// Longer than a group's coordinator takes to fail over, and than the second for which librdkafka asks only once.
 const OFFSETS_FOLLOW_WITHIN: Duration = Duration::from_secs(3);
+
+/// Before this level a group's coordinator may ask only for a transaction's first offsets.
+const EACH_IS_REPORTED_FROM: FeatureLevel = FeatureLevel::new(7);
 
 #[derive(Default)]
 pub struct Reminders {
@@ -40,19 +44,21 @@ struct Offsets {
 
 impl Reminders {
     /// An AddOffsetsToTxn has added this log of offsets.
-    pub fn await_offsets(&mut self, of: Granted, log: PartitionId, on: ConnectionId, now: Instant) {
+    pub fn await_offsets(&mut self, of: Granted, log: PartitionId, on: ConnectionId, view: &View) {
+        let now = view.now();
         let new = || Offsets { of, written: Vec::new(), awaited: None };
         let offsets = self.transactions.renew(of.producer.id, new(), now);
         if offsets.of != of {
             *offsets = new();
         }
+        offsets.written.retain(|_| view.cluster.feature_level() < EACH_IS_REPORTED_FROM);
         if !offsets.written.contains(&log) {
             offsets.awaited = Some((log, on, now + OFFSETS_FOLLOW_WITHIN));
             self.deadlines.push_back((now + OFFSETS_FOLLOW_WITHIN, of.producer.id));
         }
     }
 
-    /// The leader of these partitions has been sent the producer's first write to them.
+    /// The leader of these partitions has been sent a write of the producer's.
     pub fn note_write(&mut self, producer: ProducerId, partitions: &[PartitionId]) {
         if let Some(Offsets { written, awaited, .. }) = self.transactions.get(producer) {
             written.extend(awaited.take_if(|it| partitions.contains(&it.0)).map(|it| it.0));

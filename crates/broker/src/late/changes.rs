@@ -10,8 +10,7 @@ use std::time::Duration;
 use hawser_model::Now;
 use hawser_protocol::peer::admin::{Reply, Request};
 
-use super::LEAST_TIMEOUT;
-use super::table::{Action, Conflict, Proven, look_up};
+use super::{CLOSURE_FOLLOWS_WITHIN, LEAST_TIMEOUT, Late, Moment};
 use crate::env::Env;
 use crate::event::{Caller, Proof};
 use crate::view::View;
@@ -22,8 +21,8 @@ pub fn is_fresh(view: &View, proven_at: Now) -> bool {
     view.clock.most_time_since(proven_at) < LEAST_TIMEOUT
 }
 
-/// Like [`Env::ask`]. The wait ends without a reply if the caller has gone, and with [`Reply::Overtaken`] if a
-/// Kafka client's change is refused.
+/// Like [`Env::ask`]. The wait ends without a reply if the caller has gone, and with [`Reply::Overtaken`] if the
+/// change is refused.
 pub fn ask(
     env: &mut Env,
     (caller, sent): (Caller, Sent),
@@ -39,29 +38,39 @@ pub fn ask(
     env.out.probe(caller, Proof::NotClosed, Waiter::Change(change.into()));
 }
 
-pub fn resume(env: &mut Env, mut change: Box<Change>, outcome: Outcome) {
-    let (now, clock) = (env.view.now(), &env.view.clock);
+pub fn resume(env: &mut Env, late: &mut Late, mut change: Box<Change>, outcome: Outcome) {
+    let (view, now) = (env.view, env.view.now());
+    let destroys = |it: &Change| it.request.may_destroy_records(&view.cluster);
     match outcome {
         Outcome::Probed(true) if now < change.deadline => {
-            change.proven_at = change.proven_at.and(Some(clock.outside()));
+            change.proven_at = change.proven_at.and(Some(view.clock.outside()));
+            if let (Some(_), Caller::Kafka(id)) = (change.proven_at, change.caller)
+                && destroys(&change)
+                && change.sent.patience.take().is_some()
+            {
+                let index = change.sent.as_of.index;
+                late.note(id.connection, |it| it.cleared = Moment { index, ..it.cleared });
+            }
             env.ask(change.request.clone(), change.deadline - now, Waiter::Change(change));
         }
         Outcome::Probed(_) => env.out.wake(change.waiter, Outcome::Answered(None)),
         Outcome::Answered(Some(Reply::Overtaken(index))) => {
-            let conflict =
-                if index == Reply::UNDOES { Conflict::Undoes } else { Conflict::Overtaken(now) };
+            let (undoes, sent) = (index == Reply::UNDOES, change.sent);
             // Only one byte can be sent ahead, so a second probe counts only while the first is fresh.
-            let is_held_up = change.proven_at.is_some_and(|at| !is_fresh(env.view, at))
-                || change.sent.at.is_none_or(|at| clock.most_time_since(at) >= change.timeout);
-            let proven = if is_held_up { Proven::HeldUp } else { Proven::Opened };
-            match (look_up(conflict, proven), change.caller) {
-                (Action::Refuse, Caller::Kafka(_)) => env.out.wake(change.waiter, outcome),
-                (Action::Refuse, _) => env.out.wake(change.waiter, Outcome::Answered(None)),
-                (_, caller) => {
-                    (change.sent.as_of.index, change.proven_at) = (index, Some(clock.outside()));
-                    env.out.probe(caller, Proof::Acknowledged, Waiter::Change(change));
-                }
+            let is_held_up = change.proven_at.is_some_and(|at| !is_fresh(view, at))
+                || sent.at.is_none_or(|at| view.clock.most_time_since(at) >= change.timeout);
+            if sent.is_whole && (is_held_up || undoes && sent.repeats_unseen) {
+                return env.out.wake(change.waiter, outcome);
+            } else if is_held_up {
+                return env.out.wake(change.waiter, Outcome::Answered(None));
             }
+            // A reply follows the metadata that it is based on.
+            let seen = view.cluster.position.index;
+            change.sent.as_of.index = if undoes { seen } else { index.max(seen) };
+            change.proven_at = Some(view.clock.outside());
+            let wait = sent.patience.filter(|_| destroys(&change));
+            let proof = Proof::StaysOpen(wait.unwrap_or(CLOSURE_FOLLOWS_WITHIN));
+            env.out.probe(change.caller, proof, Waiter::Change(change));
         }
         answer => env.out.wake(change.waiter, answer),
     }

@@ -3,11 +3,10 @@
 //!
 //! # Invariant
 //!
-//! A step back reverses any commit, and any commit reverses a *rewind*: a step back or a deletion. That
-//! undoes the change, unless the request is an operator's, whose own client cannot have made it.
+//! Only a member's request [undoes](Conflict::Undoes) anything here, and only if that member, by its id, has since
+//! spoken on a newer connection. Any other is at most overtaken.
 //!
-//! Nothing here is stored. A new coordinator takes its election for a change of each offset that the client
-//! itself may have committed at another.
+//! Nothing here is stored. A new coordinator takes its election for a change of each offset.
 
 use std::hash::Hash;
 
@@ -33,10 +32,14 @@ pub enum Subject<'a> {
     Offset(&'a str, PartitionId),
     OffsetsOfMember(&'a str, &'a str),
     Membership(&'a str, &'a str),
-    GroupDeletion(&'a str),
-    OffsetDeletion(&'a str),
+    /// By a static member's instance id, which its successor has too.
+    Instance(&'a str, &'a str),
+    ShareSession(&'a str, &'a str),
+    /// A deletion of the group or of its offsets, or a reset of a share group.
+    Reset(&'a str),
     /// By a topic's name and a partition's index.
     RecordDeletion(&'a str, i32),
+    /// One that found no topic, so that the controller did not hear of it.
     TopicDeletion(&'a str),
 }
 
@@ -52,8 +55,9 @@ struct Changes {
 struct Change {
     at: Instant,
     connection: u64,
-    /// See [`author`].
-    author: u64,
+    /// It came on a producer's connection, which may be newer than one that the member still uses.
+    is_transactional: bool,
+    /// A step back or a deletion, which any commit reverses.
     is_rewind: bool,
 }
 
@@ -82,135 +86,110 @@ impl Ledger {
     }
 }
 
-/// Equal for the commits of one program. Only one that has read the records knows their leader epoch.
-fn author(own: &Evidence, commit: &Commit) -> u64 {
-    hash_of((own.client, matches!(commit.by, Committer::Client { .. }), has_read(commit)))
-}
-
-fn has_read(commit: &Commit) -> bool {
-    commit.offsets.iter().any(|it| it.1.leader_epoch.is_some())
-}
-
 impl Late {
-    /// `elected_at` is when `groups` took over from another coordinator.
+    /// `elected_at` is when `groups` took over from another coordinator. If the client `follows` its coordinator, it
+    /// has given this connection up before it committed at that one.
     pub fn conflict_of_commit(
         &self,
         view: &View,
-        (own, source): (&Evidence, Source),
+        (own, source, follows): (&Evidence, Source, bool),
         commit @ &Commit { group, member, .. }: &Commit,
         (groups, elected_at): (&Groups, Option<Instant>),
     ) -> Conflict {
         let (is_member, time) = (!member.is_empty(), view.clock.cluster_now());
-        let is_reader = is_member || has_read(commit) || own.advanced_at.is_some();
-        // sarama drops a member's commit that is refused, and its generation shields the other members.
-        let since = if is_member { own.last_proof() } else { own.opened };
-        let elected_at = elected_at.filter(|&at| at >= since.at);
-        let unknown = elected_at.max(self.ledger.0.forgotten_at.filter(|&at| at >= own.opened.at));
+        let unknown = elected_at.max(self.ledger.0.forgotten_at).filter(|&at| at >= own.opened.at);
         let mut conflict = unknown.map_or(Conflict::None, Conflict::Overtaken);
 
-        let (mut goes_back, mut has_moved_elsewhere) = (false, false);
+        let (mut goes_back, mut differs) = (false, false);
         for &(partition, ref new) in &commit.offsets {
-            let Position { committed: old, pending, is_by_member } =
+            let Position { committed, pending, is_by_member } =
                 groups.position(group, partition, &view.cluster);
-            goes_back |= pending
-                || old.is_some_and(|old| {
-                    new.offset < old.offset
-                        || new.offset == old.offset && new.metadata != old.metadata
-                });
-            if let (None, Some(topic)) = (old, view.cluster.topic(partition.topic)) {
-                conflict = conflict.max(own.conflict_with_namesake(topic, time.instant));
+            differs |= pending;
+            let Some(old) = committed else {
+                let topic = view.cluster.topic(partition.topic);
+                let namesake = topic.map(|it| own.conflict_with_namesake(it, time.instant));
+                conflict = conflict.max(namesake.unwrap_or(Conflict::None));
+                continue;
+            };
+            goes_back |= new.offset < old.offset;
+            differs |= new.offset == old.offset && new.metadata != old.metadata;
+            let stored_at = time.corrected(old.at);
+            if !is_by_member || source.was_opened_after(stored_at, time) {
+                continue;
             }
-            let is_recent = old.is_some_and(|old| {
-                Some(old.at) > own.advanced_at
-                    && !source.was_opened_after(time.corrected(old.at), time)
-            });
-            if is_recent && is_by_member && !is_member {
+            let was_stored_elsewhere = Some(old.at) > own.committed_at
+                && elected_at.is_some_and(|at| stored_at < time.latest - (time.instant - at));
+            if !is_member {
                 conflict = conflict.max(Conflict::Overtaken(time.instant));
+            } else if follows && was_stored_elsewhere && new.offset < old.offset {
+                return Conflict::Undoes;
             }
-            // A reader may have been rewound before the last commit, so its author speaks only for an operator's.
-            let here = || self.ledger.last(Subject::Offset(group, partition)).map(|it| it.at);
-            has_moved_elsewhere |= elected_at.is_some()
-                && (pending || is_recent && (is_reader || !is_by_member && here() <= elected_at));
-        }
-        if has_moved_elsewhere && (goes_back || !is_member) {
-            return Conflict::Undoes;
         }
 
-        let author = author(own, commit);
         let judge = |subject: Subject, rival: Change| {
-            let (is_newer, reverses) = (rival.connection > own.id, goes_back || rival.is_rewind);
-            let is_alike = rival.author == author;
-            let undoes = match subject {
-                Subject::OffsetsOfMember(..) => is_newer && (reverses || is_alike),
-                _ if is_member => false,
-                _ if is_reader => reverses && (is_newer || is_alike || rival.is_rewind),
-                _ => {
-                    let is_open = self.of(ConnectionId(rival.connection)).is_some();
-                    reverses && (is_alike || is_newer && is_open)
-                }
-            };
-            match (undoes, reverses || is_newer) {
-                (true, _) => Conflict::Undoes,
-                (false, true) => Conflict::Overtaken(rival.at),
-                (false, false) => Conflict::None,
+            let is_newer = rival.connection > own.id;
+            let is_own = is_newer && matches!(subject, Subject::OffsetsOfMember(..));
+            if is_own && (goes_back || rival.is_rewind || !rival.is_transactional) {
+                Conflict::Undoes
+            } else if is_newer || goes_back || differs || rival.is_rewind {
+                Conflict::Overtaken(rival.at)
+            } else {
+                Conflict::None
             }
         };
-        let whole = if is_member {
-            Subject::OffsetsOfMember(group, member)
-        } else {
-            Subject::GroupDeletion(group)
-        };
+        let whole =
+            if is_member { Subject::OffsetsOfMember(group, member) } else { Subject::Reset(group) };
         let subjects = commit.offsets.iter().map(|it| Subject::Offset(group, it.0)).chain([whole]);
         let judged =
             subjects.flat_map(|it| self.ledger.rivals(it, own).map(move |by| judge(it, by)));
         judged.fold(conflict, Conflict::max)
     }
 
-    /// For offsets that have been stored. Returns the operators' connections whose next rewind would be refused for
-    /// this commit, and that are to be closed ahead of it.
-    pub fn note_commit(
-        &mut self,
-        (id, is_closed_ahead): (ConnectionId, bool),
-        commit: &Commit,
-        is_rewind: bool,
-        at: Instant,
-    ) -> Vec<ConnectionId> {
-        let closed = &mut Evidence::default();
-        let own = self.connections.get_mut(&id).unwrap_or(closed);
-        let change = Change { at, connection: id.0, author: author(own, commit), is_rewind };
+    /// For offsets that have been stored.
+    pub fn note_commit(&mut self, id: ConnectionId, commit: &Commit, is_rewind: bool, at: Instant) {
         let stored_at = commit.offsets.first().map(|it| it.1.at);
-        own.advanced_at = own.advanced_at.max(stored_at.filter(|_| !is_rewind));
+        if let Some(own) = self.connections.get_mut(&id).filter(|it| it.probed.is_none()) {
+            own.committed_at = own.committed_at.max(stored_at);
+        }
+        let is_transactional = matches!(commit.by, Committer::Transaction(_));
+        let change = Change { at, connection: id.0, is_transactional, is_rewind };
         let Commit { group, member, .. } = *commit;
         if !member.is_empty() {
-            self.ledger.note(Subject::OffsetsOfMember(group, member), change);
-            return Vec::new();
+            return self.ledger.note(Subject::OffsetsOfMember(group, member), change);
         }
-        let mut outdated = Vec::new();
-        for subject in commit.offsets.iter().map(|it| Subject::Offset(group, it.0)) {
-            let last = self.ledger.last(subject).filter(|it| it.author == change.author);
-            outdated.extend(last.filter(|_| is_closed_ahead).map(|it| ConnectionId(it.connection)));
-            self.ledger.note(subject, change);
-        }
-        outdated.retain(|&it| it != id && self.of(it).is_some_and(|it| it.advanced_at.is_none()));
-        outdated
+        commit.offsets.iter().for_each(|it| self.ledger.note(Subject::Offset(group, it.0), change));
     }
 
-    pub fn note_deletion(&mut self, id: ConnectionId, subject: Subject, at: Instant) {
-        self.ledger.note(subject, Change { at, connection: id.0, author: 0, is_rewind: true });
+    pub fn note_change(&mut self, id: ConnectionId, subject: Subject, at: Instant) {
+        let change = Change { at, connection: id.0, is_transactional: false, is_rewind: true };
+        self.ledger.note(subject, change);
     }
 
-    /// Whether another connection has made this deletion since, as the request's own client would when it repeats it.
-    pub fn was_repeated(&self, own: &Evidence, deletion: Subject) -> bool {
-        self.ledger.rivals(deletion, own).next().is_some()
+    /// The controller remembers this change, and so stands for the earlier ones.
+    pub fn forget(&mut self, subject: Subject) {
+        self.ledger.0.get(hash_of(subject)).into_iter().for_each(|it| it.last.is_rewind = false);
     }
 
-    /// A member's late heartbeat or JoinGroup could give up partitions that it reads by now.
+    /// When another connection changed that, as the request's own client would when it repeats it.
+    pub fn repeated_at(&self, own: &Evidence, subject: Subject) -> Option<Instant> {
+        let last = self.ledger.last(subject).filter(|it| it.is_rewind && it.connection != own.id);
+        last.map(|it| it.at).filter(|&at| at >= own.cleared.at)
+    }
+
+    /// A member's late heartbeat or JoinGroup could give up partitions that it reads by now, and its late ShareFetch
+    /// the records that it holds.
     pub fn note_member(&mut self, id: ConnectionId, member: Subject, at: Instant) -> Conflict {
         match self.ledger.last(member).map(|it| it.connection) {
             Some(last) if last > id.0 => return Conflict::Undoes,
             Some(last) if last == id.0 => {}
-            _ => self.note_deletion(id, member, at),
+            _ => self.note_change(id, member, at),
         }
         Conflict::None
+    }
+
+    /// Whether the member has gone from this connection to a newer one. It may have others that it never left.
+    pub fn has_left(&self, id: ConnectionId, member: Subject) -> bool {
+        let before = self.ledger.0.peek(hash_of(member)).and_then(|it| it.before);
+        before.is_some_and(|it| it.connection == id.0)
     }
 }

@@ -1,15 +1,13 @@
-//! The table of late requests: what becomes of a request, given its conflict and its connection's evidence.
+//! What becomes of a request, given its conflict and its connection's evidence.
 //!
 //! # Invariant
 //!
-//! Exactly one row applies to any request. None takes a request that would undo another connection's
-//! change, and none refuses a request that conflicts with nothing.
+//! A request that is only overtaken is refused only if a probe can show nothing, or if its client will not feel
+//! that. None is refused that conflicts with nothing.
 
 use hawser_coordinator::transactions::{MAY_BE_LATE, NEEDS_PROBE};
 use hawser_model::Instant;
 use hawser_protocol::kafka::ErrorCode;
-
-use self::{Action::*, Proven::*};
 
 /// What has happened since a request's connection was opened, other than on that connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,8 +15,8 @@ pub enum Conflict {
     None,
     /// Its subject was last changed at this time. Either order is right if its client still waits.
     Overtaken(Instant),
-    /// It would reverse a change, or destroy what followed one, that its own client may have made after
-    /// giving it up.
+    /// It must not be taken on this connection: its member has spoken on a newer one, it could tear a transaction,
+    /// or it would undo a change and its client repeats it unseen.
     Undoes,
 }
 
@@ -40,7 +38,7 @@ pub enum Proven {
     Nothing,
     /// When the broker accepted the connection.
     Opened,
-    /// The same, and no probe can show more: it may have timed out on a connection that stays open.
+    /// The same, and no probe is to show more: it may have timed out on a connection that stays open.
     HeldUp,
     /// At a probe, which came after whatever has overtaken the request.
     Probed,
@@ -49,48 +47,35 @@ pub enum Proven {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Take,
-    /// Waits, with all that is behind it, until the client's machine has acknowledged a byte. It is then judged again.
+    /// Waits, with all that is behind it, until its client is known to be still there. It is then judged again.
     Probe,
     /// Closes the connection, in a way that the client retries or shows.
     Refuse,
 }
 
-const OVERTAKEN: Conflict = Conflict::Overtaken(Instant::new(0));
-
-#[rustfmt::skip]
-static TABLE: [(&str, Conflict, &[Proven], Action); 6] = [
-    ("undisturbed",   Conflict::None,   &[Opened, HeldUp, Probed],          Take),
-    ("first request", Conflict::None,   &[Nothing],                         Probe),
-    ("overtaken",     OVERTAKEN,        &[Nothing, Opened],                 Probe),
-    ("concurrent",    OVERTAKEN,        &[Probed],                          Take),
-    ("held up",       OVERTAKEN,        &[HeldUp],                          Refuse),
-    ("undoing",       Conflict::Undoes, &[Nothing, Opened, HeldUp, Probed], Refuse),
-];
-
 pub fn look_up(conflict: Conflict, proven: Proven) -> Action {
-    let conflict = if let Conflict::Overtaken(_) = conflict { OVERTAKEN } else { conflict };
-    let mut rows = TABLE.iter().filter(|row| row.1 == conflict && row.2.contains(&proven));
-    let (Some(&(row, .., action)), None) = (rows.next(), rows.next()) else {
-        panic!("{conflict:?} and {proven:?} have no row, or two")
+    let action = match (conflict, proven) {
+        (Conflict::Undoes, _) | (Conflict::Overtaken(_), Proven::HeldUp) => Action::Refuse,
+        (_, Proven::Nothing) | (Conflict::Overtaken(_), Proven::Opened) => Action::Probe,
+        (Conflict::None, _) | (_, Proven::Probed) => return Action::Take,
     };
-    if action != Take {
-        tracing::debug!(row, ?action, "a request may be late");
-    }
+    tracing::debug!(?conflict, ?proven, ?action, "a request may be late");
     action
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{Action::*, Proven::*, *};
 
     #[test]
-    fn each_request_has_one_row_and_only_a_conflict_has_it_refused() {
+    fn only_a_conflict_has_a_request_refused() {
+        let conflicts = [Conflict::None, Conflict::Overtaken(Instant::new(0)), Conflict::Undoes];
         for proven in [Nothing, Opened, HeldUp, Probed] {
-            let [alone, overtaken, undoing] =
-                [Conflict::None, OVERTAKEN, Conflict::Undoes].map(|it| look_up(it, proven));
+            let [alone, overtaken, undoing] = conflicts.map(|it| look_up(it, proven));
 
             assert_eq!(alone, if proven == Nothing { Probe } else { Take });
             assert_eq!(overtaken == Take, proven == Probed);
+            assert_eq!(overtaken == Refuse, proven == HeldUp);
             assert_eq!(undoing, Refuse);
         }
     }

@@ -23,14 +23,14 @@ use hawser_protocol::batch::{Outcome, Stamp};
 use hawser_protocol::peer::transaction::{Ended, Marker};
 
 use super::Late;
+use super::shared::Shared;
 use super::table::Conflict;
 use crate::event::ConnectionId;
-use crate::generations::Generations;
 use crate::replicas::Leading;
 use crate::view::{Named, View};
 
 /// By producer and log of offsets. `None` stands for its records.
-pub type Barriers = Generations<Barrier, (ProducerId, Option<PartitionId>)>;
+pub type Barriers = Shared<(ProducerId, Option<PartitionId>), Barrier>;
 
 /// What was known of a connection when a write came on it. What is learnt while the write waits may
 /// come from requests behind it.
@@ -64,7 +64,7 @@ pub struct Barrier {
 
 impl Late {
     pub fn note_last_abort(&mut self, open: Granted, abort: Ended, now: Instant) {
-        self.barrier(open.producer, None, now).told = Some((open, abort));
+        self.barrier(open.producer, (None, None), now).told = Some((open, abort));
     }
 
     /// Whether a new leader needs the coordinator's word, even for a transaction that has written here.
@@ -88,7 +88,7 @@ impl Late {
         if outcome == Outcome::Commit && self.barriers.peek((producer.id, log)).is_none() {
             return Vec::new();
         }
-        let barrier = self.barrier(producer, log, now);
+        let barrier = self.barrier(producer, (log, None), now);
         let is_answered =
             Some(std::mem::take(&mut barrier.tally)) == offset_adds.map(|it| (it, false));
         (barrier.ended, barrier.retry) = (Some(serial), None);
@@ -98,7 +98,7 @@ impl Late {
             return Vec::new();
         }
         (barrier.at, barrier.trusted) = (Some(now), barrier.trusted.filter(|_| is_answered));
-        std::mem::take(&mut self.barrier(producer, None, now).writers)
+        std::mem::take(&mut self.barrier(producer, (None, None), now).writers)
     }
 
     /// It will carry the next transaction's first request, which must not cross a closure.
@@ -131,16 +131,22 @@ impl Late {
         let producer = ProducerIdentity { id: stamp.id, epoch: stamp.epoch };
         let is_older_than_topic =
             self.of(connection).is_none_or(|it| it.is_older_than_namesake(topic));
+        let user = self.of(connection).map(|it| it.user);
         if closes_at_abort {
             let mut writers =
-                std::mem::take(&mut self.barrier(producer, None, time.instant).writers);
+                std::mem::take(&mut self.barrier(producer, (None, user), time.instant).writers);
             writers.retain(|&it| it != connection && self.of(it).is_some());
             writers.push(connection);
-            self.barrier(producer, None, time.instant).writers = writers;
+            self.barrier(producer, (None, user), time.instant).writers = writers;
         }
         let lane = (topic.name == Topic::GROUPS).then_some(id);
-        let barrier = self.barrier(producer, lane, time.instant);
+        let is_forgetful = self.barriers.has_forgotten();
+        let barrier = self.barrier(producer, (lane, user), time.instant);
 
+        // Nobody knows whose forgotten barriers a closed connection's write may have to pass.
+        if user.is_none() && is_forgetful && barrier.trusted.is_none() {
+            return Conflict::Undoes;
+        }
         let retry = barrier.retry.filter(|it| Some(it.0) == offsets).map(|it| it.1);
         let since = retry.or(barrier.at).max(elected_at);
         let carried = source.follows.filter(|it| it.producer == producer).map(|it| it.serial);
@@ -186,14 +192,14 @@ impl Late {
     fn barrier(
         &mut self,
         of: ProducerIdentity,
-        log: Option<PartitionId>,
+        (log, user): (Option<PartitionId>, Option<u64>),
         now: Instant,
     ) -> &mut Barrier {
-        let new = |at| Barrier { epoch: of.epoch, at, ..Barrier::default() };
-        let barrier = self.barriers.renew((of.id, log), new(self.barriers.forgotten_at), now);
+        let (barrier, forgotten_at) = self.barriers.renew((of.id, log), user, now);
         if barrier.epoch < of.epoch {
-            *barrier = new(None);
+            *barrier = Barrier { epoch: of.epoch, ..Barrier::default() };
         }
+        barrier.at = barrier.at.max(forgotten_at);
         barrier
     }
 }

@@ -37,15 +37,10 @@ use hawser_protocol::kafka::{ConfigRows, RequestBody, Response};
 
 use super::connections::Connection;
 use super::context::{Context, Progress};
-use super::profile::Profile;
-use crate::event::{ConnectionId, Effect};
+use super::doubts::timeout_of;
 use crate::waiter::{Outcome, Sent};
 use controller::{Admin, Checked, Exchange};
-use hawser_model::FeatureLevel;
-use hawser_protocol::peer::Message;
 use parts::Parts;
-
-const CLOSES_AHEAD_FROM: FeatureLevel = FeatureLevel::new(6);
 
 /// A request that waits for the controller.
 pub struct Forwarded {
@@ -56,8 +51,6 @@ pub struct Forwarded {
     body: RequestBody,
     exchange: Exchange,
     sent: Sent,
-    connection: ConnectionId,
-    profile: Profile,
     /// What a DescribeConfigs has built of its answer.
     rows: Option<ConfigRows>,
     /// The same for a DescribeAcls.
@@ -82,7 +75,8 @@ pub fn handle(
     version: i16,
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
-    let sent = cx.late().sent(cx.view, sender.id(), sender.profile.repeats_unseen);
+    let sent =
+        cx.late().sent(cx.view, sender.id(), sender.profile.repeats_unseen, timeout_of(&body));
     let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
     let (rows, acls, created, altered) = Default::default();
     Box::new(Forwarded {
@@ -93,8 +87,6 @@ pub fn handle(
         body,
         exchange,
         sent,
-        connection: sender.id(),
-        profile: sender.profile,
         rows,
         acls,
         created,
@@ -133,35 +125,7 @@ impl Forwarded {
 
     fn run(mut self: Box<Self>, cx: &mut Context) -> Progress<Box<Self>> {
         let Some(response) = self.try_complete(cx) else { return Progress::Wait(self) };
-        self.close_ahead(cx);
-        if !self.exchange.may_be_late {
-            return Progress::Respond(response);
-        }
-        cx.out().push(Effect::Close(self.connection));
-        Progress::Respond(if self.profile.repeats_after_error {
-            response
-        } else {
-            Response::HangUp
-        })
-    }
-
-    /// Most clients send a change of configs, or the repeat of a refused change, to any broker. The answer waits
-    /// until the others have closed the client's connections, on each of which it would be refused.
-    fn close_ahead(&self, cx: &mut Context) {
-        use RequestBody::{AlterConfigs, IncrementalAlterConfigs};
-        let (view, &Exchange { is_audited, may_be_late, .. }) = (cx.view, &self.exchange);
-        let has_changed_configs =
-            is_audited && matches!(self.body, AlterConfigs(_) | IncrementalAlterConfigs(_));
-        if self.profile.is_closed_ahead
-            && (has_changed_configs || may_be_late)
-            && view.cluster.feature_level() >= CLOSES_AHEAD_FROM
-            && let Some(client) = cx.late().program_of(self.connection)
-        {
-            for other in view.cluster.brokers().filter(|it| it.is_up() && it.id != view.config.id) {
-                cx.out().send(other.id, Message::CloseAhead(client));
-                cx.await_pong(other.id);
-            }
-        }
+        Progress::Respond(if self.exchange.may_be_late { Response::HangUp } else { response })
     }
 
     fn try_complete(&mut self, cx: &mut Context) -> Option<Response> {

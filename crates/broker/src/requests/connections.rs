@@ -36,8 +36,6 @@ pub struct Connection {
     /// For its latest request.
     pub profile: Profile,
     software: Software,
-    /// It has carried a request that no admin client sends. Its closure could cost a share session.
-    has_data: bool,
     rights: Option<(AccessVersion, Rights)>,
 }
 
@@ -76,11 +74,9 @@ impl Connections {
             opened_after: view.clock.cluster_now().earliest,
             ..Source::default()
         };
-        let (profile, software, has_data, rights) = Default::default();
-        self.open.insert(
-            id,
-            Connection { client, listener, user, source, profile, software, has_data, rights },
-        );
+        let (profile, software, rights) = Default::default();
+        self.open
+            .insert(id, Connection { client, listener, user, source, profile, software, rights });
     }
 
     pub fn note_software(&mut self, id: ConnectionId, greeting: &Greeting) {
@@ -96,10 +92,6 @@ impl Connections {
         self.open.iter().filter(move |(_, it)| is_wanted(it.profile)).map(|(id, _)| *id)
     }
 
-    pub fn of_admins(&self) -> impl Iterator<Item = &Connection> {
-        self.open.values().filter(|it| it.profile.is_closed_ahead && !it.has_data)
-    }
-
     pub fn prefetch(&self, id: ConnectionId) {
         self.open.get(&id).into_iter().for_each(hawser_replication::prefetch);
     }
@@ -110,24 +102,9 @@ impl Connections {
 
     pub fn note_use(&mut self, id: ConnectionId, request: &Request) {
         if let Some(it) = self.open.get_mut(&id) {
+            it.software.note_request(&request.header);
             it.profile = it.software.profile(request.header.key, request.header.version);
-            use ApiKey::*;
-            it.has_data |= matches!(
-                request.header.key,
-                Produce
-                    | InitProducerId
-                    | AddPartitionsToTxn
-                    | AddOffsetsToTxn
-                    | TxnOffsetCommit
-                    | EndTxn
-                    | Fetch
-                    | JoinGroup
-                    | Heartbeat
-                    | ConsumerGroupHeartbeat
-                    | ShareFetch
-                    | ShareAcknowledge
-                    | ShareGroupHeartbeat
-            );
+            it.source.keeps_connections = it.profile.fails_doubtful_writes;
         }
     }
 

@@ -134,7 +134,8 @@ impl<'a> Context<'a> {
     /// Like [`Self::ask`], for a change.
     pub fn change(&mut self, place: Option<usize>, request: admin::Request, timeout: Duration) {
         let waiter = place.map_or(Waiter::Nobody, |place| self.begin_wait(place).into());
-        let sent = self.sent;
+        let mut sent = self.sent;
+        sent.as_of.is_doubted &= sent.is_whole;
         changes::ask(&mut self.env, (Caller::Kafka(self.request), sent), request, timeout, waiter);
     }
 
@@ -319,12 +320,21 @@ impl Context<'_> {
     }
 
     pub fn add_to_transaction(&mut self, place: usize, writer: Writer, partition: PartitionId) {
+        self.add(place, (writer, false), partition);
+    }
+
+    /// The same for offsets, of each commit of which the transaction's coordinator must [hear](coordinators::Reminders).
+    pub fn report_offsets(&mut self, writer: Writer, partition: PartitionId) {
+        self.add(0, (writer, true), partition);
+    }
+
+    fn add(&mut self, place: usize, (writer, must_ask): (Writer, bool), partition: PartitionId) {
         self.replicas.want_last_marker(self.view, partition, writer.producer.id);
         let waiter = self.begin_wait(place);
         self.coordinators.add_to_transaction(
             &mut self.env,
             self.replicas,
-            writer,
+            (writer, must_ask),
             partition,
             waiter,
         );
@@ -336,10 +346,6 @@ impl Context<'_> {
 
     pub fn late_mut(&mut self) -> &mut Late {
         self.coordinators.late_mut()
-    }
-
-    pub fn claim_client(&mut self, connection: ConnectionId) {
-        self.coordinators.late_mut().claim(&mut self.env, connection, true);
     }
 
     /// The log of the coordinator of a group id or a transactional id, if this broker leads it.

@@ -17,12 +17,9 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
-use super::connections::Connection;
 use super::context::{Context, Progress};
 use super::wire::{code_of, distinct, message};
 use crate::coordinators::Intent;
-use crate::event::ConnectionId;
-use crate::late::ledger::Subject;
 use crate::waiter::Outcome;
 
 /// Before this version, DescribeGroups shows a group that does not exist as dead.
@@ -112,7 +109,6 @@ pub fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
 /// A DeleteGroups that is under way.
 #[derive(Debug)]
 pub struct Deletion {
-    sender: ConnectionId,
     rights: Rights,
     results: Vec<DeletableGroupResult>,
     /// How many of the groups have been looked at.
@@ -122,17 +118,12 @@ pub struct Deletion {
 
 pub fn delete(
     cx: &mut Context,
-    sender: &Connection,
     rights: Rights,
     request: DeleteGroupsRequest,
 ) -> Progress<Deletion> {
     let groups = distinct(request.groups_names, GroupId::clone).into_iter();
     let results = groups.map(|it| DeletableGroupResult::default().with_group_id(it)).collect();
-    Deletion { sender: sender.id(), rights, results, done: 0, written_bytes: 0 }.resume(
-        cx,
-        0,
-        Outcome::Due,
-    )
+    Deletion { rights, results, done: 0, written_bytes: 0 }.resume(cx, 0, Outcome::Due)
 }
 
 impl Deletion {
@@ -163,15 +154,6 @@ impl Deletion {
             };
             let result = (self.rights.check(Delete, Resource::Group(group)))
                 .and_then(|()| cx.call_coordinator(place, group, Intent::Write, delete));
-            // One that finds no group erases no offset, but may be the repeat of a late one.
-            let subject = match result {
-                Ok(_) => Some(Subject::GroupDeletion(group)),
-                Err(code) => {
-                    (code == ErrorCode::GroupIdNotFound).then_some(Subject::OffsetDeletion(group))
-                }
-            };
-            let now = cx.view.now();
-            subject.into_iter().for_each(|it| cx.late_mut().note_deletion(self.sender, it, now));
             self.results[place].error_code = code_of(&result);
         }
         if self.done < self.results.len() {
@@ -198,7 +180,6 @@ pub fn for_each_group<T>(
 
 pub fn delete_offsets(
     cx: &mut Context,
-    sender: &Connection,
     rights: &Rights,
     request: OffsetDeleteRequest,
 ) -> OffsetDeleteResponse {
@@ -221,10 +202,6 @@ pub fn delete_offsets(
         Ok(results) => results.into_iter(),
         Err(code) => return refuse_offset_delete(code),
     };
-    let (offsets, now) = (known.iter().map(|&it| Subject::Offset(&group_id, it)), cx.view.now());
-    for subject in offsets.chain([Subject::OffsetDeletion(&group_id)]) {
-        cx.late_mut().note_deletion(sender.id(), subject, now);
-    }
     let mut verdicts =
         found.into_iter().map(|it| it.and_then(|_| results.next().expect("each has a result")));
     let topics = topics.into_iter().map(|topic| {

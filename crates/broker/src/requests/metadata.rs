@@ -12,9 +12,7 @@ use std::time::Duration;
 
 use hawser_access::Operation::{Create, Describe};
 use hawser_access::{Resource, Rights};
-use hawser_model::NodeId;
 use hawser_model::metadata::Topic;
-use hawser_protocol::kafka::client::CLIENT_ID;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::{MetadataRequest, MetadataResponse};
 use hawser_protocol::kafka::{ErrorCode, Header, Response, TopicRef};
@@ -70,7 +68,6 @@ pub struct AwaitingTopics {
     extras: Extras,
     listener: ListenerId,
     lists_departed: bool,
-    controller: NodeId,
     partitions: usize,
 }
 
@@ -102,19 +99,12 @@ impl Responder {
         let names_topics = question.as_ref().is_some_and(|it| !it.is_empty());
         let asking = Asking {
             is_for_all: question.is_none(),
-            is_told_of_departed: lists_departed && names_topics,
+            is_told_of_departed: lists_departed
+                && (names_topics || self.departed.has_just_left(view, sender.source.opened_at)),
         };
         let (question, denied) = remove_denied(view, &rights, question, may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
-        // That is how Hawser's own programs learn which broker they have reached.
-        let names_itself =
-            header.client_id.as_deref() == Some(CLIENT_ID) || sender.profile.keeps_its_controller;
-        let controller =
-            if names_itself { view.config.id } else { cx.late().controller_for(view, sender.id()) };
-        let audience = self
-            .departed
-            .audience(view, listener, asking.is_told_of_departed)
-            .led_by(view, controller);
+        let audience = self.departed.audience(view, listener, asking.is_told_of_departed);
         let extras = Extras {
             rights,
             denied,
@@ -122,7 +112,7 @@ impl Responder {
             cluster_operations: request.include_cluster_authorized_operations,
         };
         if !names.is_empty() {
-            self.create(cx, question, names, extras, (sender, controller)).map(Awaiting::Creation)
+            self.create(cx, question, names, extras, sender).map(Awaiting::Creation)
         } else {
             let key = (version, question, audience);
             let mut extras = Some(extras).filter(|it| !it.are_none());
@@ -144,7 +134,7 @@ impl Responder {
         question: Question,
         names: Vec<String>,
         extras: Extras,
-        (sender, controller): (&Connection, NodeId),
+        sender: &Connection,
     ) -> Progress<AwaitingTopics> {
         let (listener, lists_departed) = (sender.listener, sender.profile.lists_departed_brokers);
         let topics = names.iter().map(|name| NewTopic {
@@ -154,20 +144,13 @@ impl Responder {
         });
         let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };
         let may_wait = self.awaited_partitions < MOST_AWAITED_PARTITIONS;
-        cx.sent = cx.late().sent(cx.view, sender.id(), false);
+        cx.sent = cx.late().sent(cx.view, sender.id(), false, None);
         cx.change(may_wait.then_some(0), request, WAIT_FOR_CREATION);
         let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
         let partitions = existing.map(|topic| topic.partitions.len()).sum();
         self.awaited_partitions += partitions;
-        let awaiting = AwaitingTopics {
-            question,
-            names,
-            extras,
-            listener,
-            lists_departed,
-            controller,
-            partitions,
-        };
+        let awaiting =
+            AwaitingTopics { question, names, extras, listener, lists_departed, partitions };
         cx.complete(awaiting, |it| self.after_creation(cx.view, it, None))
     }
 
@@ -208,10 +191,7 @@ impl Responder {
             let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
             (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
-        let audience = self
-            .departed
-            .audience(view, request.listener, request.lists_departed)
-            .led_by(view, request.controller);
+        let audience = self.departed.audience(view, request.listener, request.lists_departed);
         request.extras.add_to(describe(
             view,
             &request.question,

@@ -30,7 +30,7 @@ use super::context::{Context, Progress};
 use super::profile::Profile;
 use super::wire::{code_of, user_of};
 use crate::coordinators::{Intent, Writer, coordinating_partition};
-use crate::event::{ConnectionId, Effect};
+use crate::event::ConnectionId;
 use crate::late::Evidence;
 use crate::late::table::Conflict;
 use crate::late::writes::Arrival;
@@ -146,16 +146,14 @@ pub fn handle(
     let mut offsets = Offsets::new(cx.view, rights, &request.group_id, None);
     let response = response(&request, |topic, row| offsets.add_row(&request, version, topic, row));
     let commit = commit(&request, version, offsets.valid);
-    let stored = offsets
-        .permitted
-        .and_then(|()| store(cx, rights, commit, (sender.source, sender.profile.is_closed_ahead)));
+    let stored = offsets.permitted.and_then(|()| store(cx, rights, commit, sender.source));
     let commit = OffsetCommit { response, stored, joining: None, storing: None };
     cx.complete(commit, OffsetCommit::into_response)
 }
 
 pub fn conflict(
     cx: &Context,
-    sender: (&Evidence, Source),
+    sender: (&Evidence, Source, bool),
     rights: &Rights,
     version: i16,
     request: &OffsetCommitRequest,
@@ -172,8 +170,8 @@ pub fn conflict(
 }
 
 /// Makes a client send its commit again, to the same broker.
-pub fn refusal_if_late(request: OffsetCommitRequest) -> Response {
-    response(&request, |_, _| Err(ErrorCode::CoordinatorLoadInProgress))
+pub fn refusal_if_late(request: &OffsetCommitRequest) -> Response {
+    response(request, |_, _| Err(ErrorCode::CoordinatorLoadInProgress))
 }
 
 fn response(
@@ -247,7 +245,10 @@ pub fn in_transaction(
         let transactional_id = request.transactional_id.as_str().into();
         let is_trusted = rights.are_unlimited();
         let writer = Writer { transactional_id, producer, protocol, is_trusted };
-        cx.add_to_transaction(0, writer, partition);
+        match profile.needs_reminder_of_offsets {
+            true => cx.report_offsets(writer, partition),
+            false => cx.add_to_transaction(0, writer, partition),
+        }
         if profile.counts_offset_commits && offsets.valid.len() == count {
             storing = Some((partition, producer.id, source));
         }
@@ -295,7 +296,7 @@ impl OffsetCommit {
                     .map_err(
                         |code| if code == MAY_BE_LATE { if_late } else { refusal(code, version) },
                     )
-                    .and_then(|()| store(cx, &rights, commit, (arrival.source, false)))
+                    .and_then(|()| store(cx, &rights, commit, arrival.source))
             }
             (None, Outcome::Released(safety)) => safety.and(self.stored),
             (_, other) => unreachable!("a commit of offsets does not wait for {other:?}"),
@@ -333,7 +334,7 @@ fn store(
     cx: &mut Context,
     rights: &Rights,
     commit: Commit,
-    (source, is_closed_ahead): (Source, bool),
+    source: Source,
 ) -> Result<(), ErrorCode> {
     let is_rewind =
         cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
@@ -345,9 +346,7 @@ fn store(
             groups.commit(context, commit.clone()).map(|()| is_rewind)
         })?;
     let now = cx.view.now();
-    let by = (ConnectionId(source.connection), is_closed_ahead);
-    let outdated = cx.late_mut().note_commit(by, &commit, is_rewind, now);
-    outdated.into_iter().for_each(|it| cx.out().push(Effect::Close(it)));
+    cx.late_mut().note_commit(ConnectionId(source.connection), &commit, is_rewind, now);
     Ok(())
 }
 

@@ -2,12 +2,13 @@
 //!
 //! # Invariant
 //!
-//! A profile follows from the greeting and the request's version, never from the client id. It
-//! decides how a request is refused, and not whether. A client that gives no name is only guessed at, so
-//! it gets nothing but what any client must expect: a later answer, an error, a closed connection, or its
-//! records from the leader. Only [`Profile::counts_offset_commits`] and [`Profile::writes_one_at_a_time`]
-//! trust it.
+//! A profile follows from the greeting and the request's version. A client that gives no name is only guessed at, and
+//! never for an admin request or a commit. It gets nothing but what any client must expect: a later answer, an error, a
+//! closed connection, or its records from the leader. Only [`Profile::counts_offset_commits`] and
+//! [`Profile::writes_one_at_a_time`] trust it.
 
+use hawser_protocol::kafka::Header;
+use hawser_protocol::kafka::client::CLIENT_ID;
 use hawser_protocol::kafka::messages::ApiKey;
 
 use crate::event::Greeting;
@@ -28,11 +29,13 @@ enum Library {
     /// Of version 1, or of none that can be told.
     OldLibrdkafka,
     KafkaPython3,
-    /// This and the next repeat any change after a closure.
+    /// It repeats any change after a closure, except a consumer's last commit.
     Java,
-    FranzGo,
+    /// Repeats any change after a closure: franz-go, the `hawser` command, and Java's admin client once it is told from a consumer.
+    Persistent,
     /// From version 1.62 on, which repeats any deletion after a closure.
     Sarama,
+    OldSarama,
     Other,
 }
 
@@ -41,9 +44,6 @@ enum Library {
 pub struct Profile {
     /// Metadata goes on listing a dead broker for a while. For librdkafka.
     pub lists_departed_brokers: bool,
-    /// Metadata names the broker that was asked as the controller, which the client can surely reach. Java's admin
-    /// client asks once in five minutes, so its changes still come on one connection.
-    pub keeps_its_controller: bool,
     /// A refused OffsetFetch has the only error after which librdkafka asks again.
     pub calls_offsets_unstable: bool,
     /// An abort waits for an AddPartitionsToTxn that it may have overtaken. For librdkafka.
@@ -65,16 +65,12 @@ pub struct Profile {
     /// An abort leaves a connection trusted if each AddOffsetsToTxn was followed by offsets that were
     /// answered there. kafka-python 2 never reconnects to a coordinator.
     pub counts_offset_commits: bool,
-    /// A change that may be late gets an error before its connection is closed, since the client repeats it
-    /// after that. Others would hide the error in a result, or repeat the change only after a closure.
-    pub repeats_after_error: bool,
-    /// Its client repeats a refused change unseen, so it needs no benefit of the doubt.
+    /// A refused commit gets only a closure, since its client would neither repeat it after an error nor raise that.
+    pub hides_refused_commit: bool,
+    /// Its client repeats a refused admin call unseen, so it needs no benefit of the doubt.
     pub repeats_unseen: bool,
-    /// It reconnects unseen after a closure while it is idle. So a connection on which its next change would be
-    /// refused is closed beforehand.
-    pub is_closed_ahead: bool,
-    /// That must be a reset, since franz-go does not read while it is idle.
-    pub needs_reset: bool,
+    /// Its consumer closes the connection to a coordinator when it turns to another. For librdkafka.
+    pub follows_coordinator: bool,
     /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
     /// while its producer is read from the archive, and is not refused for a re-created topic.
     pub writes_one_at_a_time: bool,
@@ -94,20 +90,28 @@ impl Software {
             "" => self.0,
             "kafka-python" => Library::KafkaPython3,
             "apache-kafka-java" => Library::Java,
-            "kgo" => Library::FranzGo,
+            "kgo" | CLIENT_ID => Library::Persistent,
             "sarama" if numbers_of(version) >= Some((1, 62)) => Library::Sarama,
+            "sarama" => Library::OldSarama,
             _ if !is_librdkafka => Library::Other,
             _ if major_of_librdkafka(version) >= Some(2) => Library::Librdkafka,
             _ => Library::OldLibrdkafka,
         };
     }
 
+    /// Java's consumer asks for no metadata on its connection to its coordinator, and has another default client id.
+    pub fn note_request(&mut self, Header { key, client_id, .. }: &Header) {
+        if self.0 == Library::Java
+            && (*key == ApiKey::Metadata
+                || *key == ApiKey::OffsetCommit
+                    && client_id.as_ref().is_some_and(|it| it.starts_with("adminclient-")))
+        {
+            self.0 = Library::Persistent;
+        }
+    }
+
     pub fn profile(self, key: ApiKey, version: i16) -> Profile {
-        let is_commit = key == ApiKey::OffsetCommit;
-        // For those that send configs to any broker, and repeat unseen a request that crosses the closure.
-        let is_closed_ahead = !is_commit;
-        let is_purge = key == ApiKey::DeleteRecords;
-        let none = Profile { repeats_after_error: is_commit, ..Profile::default() };
+        let none = Profile::default();
         match self.0 {
             Library::Unnamed => {
                 let is_like_kafkajs = version_of_kafkajs(key) == Some(version);
@@ -117,45 +121,33 @@ impl Software {
                     ignores_rack: is_like_kafkajs,
                     fails_doubtful_writes: is_like_kafkajs,
                     counts_offset_commits: (key, version) == (ApiKey::TxnOffsetCommit, 2),
-                    repeats_after_error: true,
-                    repeats_unseen: is_like_kafkajs && is_purge,
                     ..none
                 }
             }
-            Library::LikeAiokafka => Profile {
-                closes_at_abort: true,
-                answers_before_closing: true,
-                is_closed_ahead: true,
-                ..none
-            },
+            Library::LikeAiokafka => {
+                Profile { closes_at_abort: true, answers_before_closing: true, ..none }
+            }
             Library::Librdkafka | Library::OldLibrdkafka => Profile {
                 lists_departed_brokers: true,
                 calls_offsets_unstable: true,
                 abort_awaits_add: true,
                 needs_reminder_of_offsets: true,
-                is_closed_ahead: is_commit,
+                follows_coordinator: true,
                 renews_epoch_after_abort: self.0 == Library::Librdkafka,
-                repeats_after_error: false,
+                hides_refused_commit: true,
                 ..none
             },
-            Library::KafkaPython3 => Profile {
-                makes_transaction_errors_fatal: true,
-                repeats_after_error: key == ApiKey::DeleteTopics,
-                ..none
-            },
-            Library::Java => Profile {
-                repeats_unseen: true,
-                keeps_its_controller: true,
-                is_closed_ahead,
-                ..none
-            },
-            Library::FranzGo => {
-                Profile { repeats_unseen: true, is_closed_ahead, needs_reset: true, ..none }
+            Library::KafkaPython3 => {
+                Profile { makes_transaction_errors_fatal: true, hides_refused_commit: true, ..none }
             }
-            Library::Sarama => {
+            Library::Java => Profile { repeats_unseen: key != ApiKey::OffsetCommit, ..none },
+            Library::Persistent => Profile { repeats_unseen: true, ..none },
+            Library::Sarama | Library::OldSarama => {
+                use ApiKey::{DeleteGroups, DeleteRecords, DeleteTopics, OffsetDelete};
                 let is_deletion =
-                    [ApiKey::DeleteGroups, ApiKey::OffsetDelete, ApiKey::DeleteTopics];
-                Profile { repeats_unseen: is_purge || is_deletion.contains(&key), ..none }
+                    [DeleteGroups, OffsetDelete, DeleteTopics, DeleteRecords].contains(&key);
+                let repeats_unseen = is_deletion && self.0 == Library::Sarama;
+                Profile { repeats_unseen, hides_refused_commit: true, ..none }
             }
             Library::Other => none,
         }
@@ -181,7 +173,6 @@ fn version_of_kafkajs(key: ApiKey) -> Option<i16> {
         Metadata => Some(6),
         FindCoordinator => Some(2),
         InitProducerId | AddPartitionsToTxn | AddOffsetsToTxn | TxnOffsetCommit | EndTxn => Some(1),
-        DeleteRecords => Some(1),
         _ => None,
     }
 }
@@ -205,7 +196,7 @@ mod tests {
     #[test]
     fn a_client_that_names_itself_is_not_guessed_at() {
         assert_eq!(profile(&[("kafka-go", "0.4.47", 3)], 7), Profile::default());
-        assert_eq!(profile(&[("sarama", "1.62.0", 3), ("", "", 0)], 7), Profile::default());
+        assert!(!profile(&[("sarama", "1.62.0", 3), ("", "", 0)], 7).closes_at_abort);
         assert!(profile(&[], 7).writes_one_at_a_time && !profile(&[], 8).writes_one_at_a_time);
     }
 

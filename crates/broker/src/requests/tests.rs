@@ -79,7 +79,7 @@ fn is_deletion_proposed(is_revoked_meanwhile: bool) -> bool {
     shared.view.cluster.apply(&Record::Access(AccessChange::AddAcl(acl.clone()).into()));
     let user = User { name: "leaver".into(), proof: Proof::Certificate, is_super: false };
     requests.connect(ConnectionId(1), ([127, 0, 0, 1].into(), ListenerId(0)), user, &shared.view);
-    coordinators.late_mut().connect(ConnectionId(1), &shared.view);
+    coordinators.late_mut().connect(ConnectionId(1), "", &shared.view);
 
     let topic = TopicRef::Name("scans".into());
     let partitions = [produce::PartitionData { topic, index: 0, batch: Ok(batch()) }].into();

@@ -253,8 +253,8 @@ impl Transaction {
             match (granted, &self.asked, self.hint.take()) {
                 (Ok(ended), Asked::End { .. }, _) => cx.hints().note_end(self.source, ended),
                 (Ok(open), &Asked::AddOffsets(Some(log)), _) => {
-                    let (on, now) = (ConnectionId(self.source.connection), cx.view.now());
-                    cx.reminders().await_offsets(open, log, on, now)
+                    let (on, view) = (ConnectionId(self.source.connection), cx.view);
+                    cx.reminders().await_offsets(open, log, on, view)
                 }
                 (Err(_), _, Some(hint)) => cx.hint(hint, Origin::Refused),
                 _ => {}

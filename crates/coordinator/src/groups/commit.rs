@@ -68,8 +68,9 @@ impl Groups {
         Ok(())
     }
 
-    /// Some applications commit every offset that they have ever read. What has been handed over, and is
-    /// committed at least as far, needs no writing, and must not get the member's own offsets refused.
+    /// Some applications commit every offset that they have ever read, which must not get a revoking member's own
+    /// offsets refused. What it does not hold is stored too, unless that would set the next owner's offset back: it is then
+    /// as if it had been stored just before.
     /// But a transaction must be refused, or its results would be committed beside the next owner's.
     fn drop_overtaken(&self, commit: &mut Commit, cluster: &Cluster) {
         let Some(group) = self.groups.get(commit.group) else { return };

@@ -308,7 +308,8 @@ impl Consumer {
     /// partitions that the member has held without a break since the epoch it names (KIP-1251).
     ///
     /// A member that is revoking may have handed other partitions over in its present epoch, so it
-    /// too may commit only for those that it holds.
+    /// too may commit only for those that it holds, for topics that no member reads, and outside a
+    /// transaction for others beside one that it holds.
     pub fn admit_commit(&self, commit: &Commit) -> Result<(), ErrorCode> {
         let profile = self.identify(commit.member, None)?;
         let is_told_of_epochs = !commit.is_transactional() && profile.classic_member.is_none();
@@ -317,7 +318,11 @@ impl Consumer {
         }
         let epoch = commit.generation;
         let mut partitions = commit.offsets.iter().map(|(partition, _)| *partition);
-        let is_current = epoch == profile.epoch && !profile.is_revoking();
+        let is_current = epoch == profile.epoch
+            && (!profile.is_revoking()
+                || !commit.is_transactional()
+                    && partitions.clone().any(|p| profile.has_held(p, epoch))
+                || partitions.clone().all(|p| profile.has_held(p, epoch) || self.is_aside(p)));
         let mut unbroken =
             || epoch <= profile.epoch && partitions.all(|p| profile.has_held(p, epoch));
         match is_told_of_epochs {
@@ -329,7 +334,12 @@ impl Consumer {
 
     pub fn held_while_revoking(&self, member: &str) -> Option<impl Fn(PartitionId) -> bool> {
         let profile = self.identify(member, None).ok().filter(|it| it.is_revoking())?;
-        Some(|partition| profile.has_held(partition, profile.epoch))
+        Some(|partition| profile.has_held(partition, profile.epoch) || self.is_aside(partition))
+    }
+
+    /// Whether its topic is known to be one that no member reads, so that it has no other owner.
+    fn is_aside(&self, partition: PartitionId) -> bool {
+        self.resolver.is_unread(partition.topic)
     }
 
     pub fn member_count(&self) -> usize {

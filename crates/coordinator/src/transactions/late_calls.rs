@@ -11,9 +11,9 @@
 //! still uses it repeats the call on a new one, and nobody repeats a late call.
 //!
 //! A new coordinator does not know which connection that was. On one that is older than its load, it
-//! takes an EndTxn only if that connection has brought a request of the open transaction, or is
-//! [past](Source::is_past) every EndTxn that the producer [may have repeated](State::last_repeatable_end).
-//! Other calls can commit nothing, so a probe is enough for them.
+//! takes a call only if that connection has brought a request of the open transaction, or is
+//! [past](Source::is_past) every transaction in which the producer [may have repeated a call](State::last_repeatable_end).
+//! A probe stands in for neither, since a proxy feigns it.
 
 use hawser_model::{ClusterNow, Instant, ProducerIdentity, Timestamp};
 use hawser_protocol::batch::Outcome;
@@ -40,6 +40,9 @@ pub struct Source {
     pub abort_awaits_add: bool,
     /// Whether its client takes a new epoch after each abort.
     pub renews_epoch: bool,
+    /// Whether its client cannot be made to repeat an add safely, as KafkaJS and kafka-python 2 cannot. It sends no
+    /// EndTxn behind an add that is unanswered, so a probe is enough for that.
+    pub keeps_connections: bool,
     /// Whether a probe has just shown that its client still waits.
     pub is_probed: bool,
     /// The last transaction of which the connection is known to have carried a request.
@@ -71,6 +74,8 @@ pub struct LateCalls {
     pub ender: Option<u64>,
     /// The connection that has last added partitions.
     adder: Option<u64>,
+    /// Whether an add of the open transaction came on another connection than the one before it.
+    has_reconnected: bool,
     /// An InitProducerId on a connection that was opened before this may be an earlier try of the
     /// running producer's own, and would fence it.
     newest_start: Instant,
@@ -125,7 +130,7 @@ impl LateCalls {
                 if !follows_load || source.opened_at < self.newest_start {
                     return Err(MAY_BE_LATE);
                 }
-                self.newest_start = source.opened_at;
+                (self.newest_start, self.adder) = (source.opened_at, None);
             }
             Call::Add { producer, .. } | Call::End { producer, .. } if producer != current => {}
             Call::Add { .. } | Call::End { protocol: Protocol::V1, .. }
@@ -133,8 +138,9 @@ impl LateCalls {
             {
                 return Err(MAY_BE_LATE);
             }
-            Call::End { protocol: Protocol::V1, .. }
+            Call::Add { .. } | Call::End { protocol: Protocol::V1, .. }
                 if is_unknown
+                    && !(source.keeps_connections && matches!(call, Call::Add { .. }))
                     && self.adder != own
                     && source.follows != Some(state.granted())
                     && state.last_repeatable_end.is_some_and(|it| !is_past(it)) =>
@@ -146,9 +152,14 @@ impl LateCalls {
             {
                 return Err(NEEDS_PROBE);
             }
-            Call::Add { .. } => (self.has_begun, self.adder) = (true, own),
+            Call::Add { .. } => {
+                self.has_reconnected |= self.adder.is_some() && self.adder != own;
+                (self.has_begun, self.adder) = (true, own);
+            }
             Call::End { producer, outcome, protocol } => {
-                if protocol == Protocol::V1 && self.adder != own {
+                let has_reconnected =
+                    std::mem::take(&mut self.has_reconnected) && !source.keeps_connections;
+                if protocol == Protocol::V1 && (self.adder != own || has_reconnected) {
                     state.last_repeatable_end =
                         Some(Ended { serial: state.serial, at: time.latest });
                 }

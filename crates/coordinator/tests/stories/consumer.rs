@@ -253,10 +253,19 @@ fn a_member_that_still_has_more_to_revoke_cannot_commit_for_what_it_has_handed_o
 
     let all = [handed_over, revoking];
     stage.commit(CLIENT, ("taker", taker.epoch), handed_over, 9).unwrap();
-    assert_eq!(stage.commit_all(CLIENT, owner, &all, 10), Err(StaleMemberEpoch));
     assert_eq!(stage.commit_all(in_transaction, owner, &all, 7), Err(IllegalGeneration));
     assert_eq!(stage.commit_all(CLIENT, owner, &all, 7), Ok(()));
     assert_eq!(all.map(|it| stage.position(it).0), [Some(9), Some(7)]);
+
+    let aside = at(stage.topic("rates", 1), 0);
+    for offset in [11, 10] {
+        assert_eq!(
+            stage.commit_all(CLIENT, owner, &[handed_over, revoking, aside], offset),
+            Ok(())
+        );
+    }
+    let stored = [handed_over, revoking, aside].map(|it| stage.position(it).0);
+    assert_eq!(stored, [Some(11), Some(10), Some(10)]);
 }
 
 #[test]

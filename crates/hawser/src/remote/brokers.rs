@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::client::Call;
-use hawser_protocol::kafka::messages::BrokerId;
+use hawser_protocol::kafka::client::{CLIENT_ID, Call};
+use hawser_protocol::kafka::messages::{ApiKey, ApiVersionsRequest, BrokerId};
 use uuid::Uuid;
 
 pub use self::partitions::{Isolation, Offsets, Position};
@@ -28,6 +28,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// Retries are reported to the user only once they have gone on for this long.
 const QUIET_FOR: Duration = Duration::from_secs(2);
+/// The first that has the client's name.
+const API_VERSIONS_VERSION: i16 = 3;
 
 pub struct Brokers<'a> {
     target: &'a Target,
@@ -133,11 +135,11 @@ impl<'a> Brokers<'a> {
         request: &C,
         version: i16,
     ) -> Result<C::Response> {
-        self.connection(id)?.call(request, version).inspect_err(|_| _ = self.open.remove(&id))
+        call_on(self.connection(id)?, request, version).inspect_err(|_| _ = self.open.remove(&id))
     }
 
     pub fn call_any<C: Call>(&self, request: &C, version: i16) -> Result<C::Response> {
-        self.target.with_any_broker(|broker| broker.call(request, version))
+        self.target.with_any_broker(|broker| call_on(broker, request, version))
     }
 
     /// Retries until the attempt succeeds, fails with a fatal error, or `RETRY_TIMEOUT` has passed.
@@ -159,6 +161,20 @@ impl<'a> Brokers<'a> {
             }
         }
     }
+}
+
+/// Before a change it names itself. The broker then refuses a copy that may be late, where it would take a stock
+/// client's after a probe.
+fn call_on<C: Call>(broker: &mut Connection, request: &C, version: i16) -> Result<C::Response> {
+    use ApiKey::{AlterShareGroupOffsets, CreateAcls, DeleteAcls, DeleteGroups, OffsetCommit};
+    let changes = [OffsetCommit, DeleteGroups, AlterShareGroupOffsets, CreateAcls, DeleteAcls];
+    if changes.iter().any(|&key| key as i16 == C::KEY) {
+        let greeting = ApiVersionsRequest::default()
+            .with_client_software_name(CLIENT_ID.into())
+            .with_client_software_version(env!("CARGO_PKG_VERSION").into());
+        broker.call(&greeting, API_VERSIONS_VERSION)?;
+    }
+    broker.call(request, version)
 }
 
 fn is_final(error: &anyhow::Error) -> bool {

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hawser_access::sasl::Mechanism;
 use hawser_access::{Secret, http, scram};
+use hawser_protocol::peer::admin;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::RequestBuilder;
@@ -23,6 +24,8 @@ use ureq::typestate::AgentScope;
 use super::Login;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// Each try but the first and the last has lost to another client's change.
+const MOST_TRIES: usize = 1000;
 
 pub struct Client {
     address: String,
@@ -100,6 +103,19 @@ impl Client {
 
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         self.call(self.agent.post(self.url(path)), |request| request.send_json(body))
+    }
+
+    /// Says what it has seen, so that a copy which arrives after it was given up undoes nothing.
+    pub fn ask(&self, path: &str, request: &admin::Request) -> Result<admin::Reply> {
+        let mut seen = 0;
+        for _ in 0..MOST_TRIES {
+            let post = self.agent.post(self.url(path)).header(hawser_node::api::SEEN, seen);
+            match self.call(post, |post| post.send_json(request))? {
+                admin::Reply::Overtaken(index) => seen = index,
+                reply => return Ok(reply),
+            }
+        }
+        anyhow::bail!("nothing was done, since others keep changing the same thing; try again")
     }
 
     pub fn post_within<T: DeserializeOwned>(

@@ -158,7 +158,9 @@ impl Target {
 
     /// Sends a request to the active controller, without retrying.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
-        self.post(&self.any_http_port()?, api::ADMIN, request)
+        let port = self.any_http_port()?;
+        let path = api::meant_for(api::ADMIN, &port.owner.boot);
+        self.call_at(&port, |broker| broker.ask(&path, request))
     }
 
     pub fn any_http_port(&self) -> Result<HttpPort> {
@@ -184,7 +186,7 @@ impl Target {
     /// Like [`Self::ask`], or through the HTTP address of a broker whose Kafka port may be closed.
     pub fn ask_via(&self, http: Option<&str>, request: &Request) -> Result<Reply> {
         match http {
-            Some(address) => self.http(address)?.post(api::ADMIN, request),
+            Some(address) => self.http(address)?.ask(api::ADMIN, request),
             None => self.ask(request),
         }
     }

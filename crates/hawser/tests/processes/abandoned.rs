@@ -1,16 +1,17 @@
 //! A change that its client has abandoned undoes no later one, whichever node has held it up.
 
-use std::io::Write;
+use std::io::{Read, Write};
 
 use anyhow::Result;
 use hawser_harness::{Cluster, Node, PATIENCE, retry_for};
 use hawser_model::MetadataLogId;
 use hawser_model::metadata::{Position, Witness};
+use hawser_node::api::SEEN;
 use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
 use hawser_protocol::kafka::messages::{ApiVersionsRequest, IncrementalAlterConfigsRequest};
-use hawser_protocol::peer::admin::{Edit, Recovery, Request, SettingsChange};
+use hawser_protocol::peer::admin::{Edit, Recovery, Reply, Request, SettingsChange};
 
 use crate::client::Connection;
 use crate::shell::say;
@@ -121,5 +122,54 @@ fn a_paused_broker_makes_only_the_changes_that_somebody_waits_for() -> Result<()
         assert!(told.contains("22222"), "{told}");
     }
     make(&mut kept, &change(TOPIC, "33333"))?;
+    cluster.finish()
+}
+
+/// The test stands for a proxy, which passes its client's closure on a moment after the request.
+#[test]
+fn a_retention_is_not_lowered_for_a_client_whose_closure_follows_a_moment_later() -> Result<()> {
+    let cluster = Cluster::builder().controllers(1).start()?;
+    say(&cluster, "topic create scans --partitions 1")?;
+    let mut proxy = connect(cluster.node(1))?;
+    make(&mut connect(cluster.node(1))?, &change(TOPIC, "22222"))?;
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    proxy.send(&change(TOPIC, "11111"), 1)?;
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    _ = proxy.0.shutdown(std::net::Shutdown::Write);
+    _ = proxy.0.read_to_end(&mut Vec::new());
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    let told = say(&cluster, "topic settings scans")?;
+    assert!(told.contains("22222"), "{told}");
+    cluster.finish()
+}
+
+#[test]
+fn a_late_copy_of_a_commands_change_undoes_nothing_although_its_connection_is_open() -> Result<()> {
+    let cluster = Cluster::builder().controllers(1).start()?;
+    say(&cluster, "status --wait 60s")?;
+    let edits = vec![("max.connections.per.ip".to_owned(), Edit::Set("11111".to_owned()))];
+    let changes = vec![SettingsChange { edits, ..Default::default() }];
+    let body = serde_json::to_string(&Request::AlterSettings { changes, validate_only: false })?;
+    let ask = |seen: u64| -> Result<u64> {
+        let (node, mut answer) = (cluster.node(1), String::new());
+        let mut http = Connection::to(&node.http)?;
+        let head = format!("POST /admin HTTP/1.1\r\nhost: {}\r\nconnection: close", node.http);
+        let head = format!("{head}\r\ncontent-type: application/json\r\n{SEEN}: {seen}");
+        write!(http.0, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
+        http.0.read_to_string(&mut answer)?;
+        match serde_json::from_str(answer.rsplit("\r\n").next().unwrap_or_default())? {
+            Reply::Overtaken(index) => Ok(index),
+            other => anyhow::bail!("it was taken: {other:?}"),
+        }
+    };
+    let seen = ask(0)?;
+    make(&mut connect(cluster.node(1))?, &change(BROKER, "22222"))?;
+
+    assert!(ask(seen)? > seen);
+
+    let told = say(&cluster, "config list")?;
+    assert!(told.contains("22222"), "{told}");
     cluster.finish()
 }

@@ -78,13 +78,6 @@ impl Outbox {
         }
     }
 
-    pub fn reset(&self, connection: ConnectionId) {
-        if let Some(pipeline) = self.clients.pipelines.read().get(&connection) {
-            pipeline.presence.reset_at_closure();
-            pipeline.hang_up_when_empty();
-        }
-    }
-
     pub fn probe(&self, id: u64, request: RequestId, proof: Proof) {
         let pipeline = self.clients.pipelines.read().get(&request.connection).cloned();
         let events = self.clients.events.clone();
@@ -101,10 +94,12 @@ impl Outbox {
             pipeline.hang_up_when_empty();
             return drop(tokio::spawn(async move { report(closed.await) }));
         }
-        let written = pipeline.write_ahead(request.serial);
+        // The byte comes last, since KafkaJS crashes if the rest of the answer never follows it.
         tokio::spawn(async move {
+            let written = || timeout(WRITE_AHEAD_TIMEOUT, pipeline.write_ahead(request.serial));
             report(
-                matches!(timeout(WRITE_AHEAD_TIMEOUT, written).await, Ok(Ok(())))
+                pipeline.presence.stays_open(proof).await
+                    && matches!(written().await, Ok(Ok(())))
                     && pipeline.presence.acknowledges().await,
             )
         });

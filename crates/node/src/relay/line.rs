@@ -46,7 +46,7 @@ impl Line {
             }
             Poll::Ready(*is_ahead && ready!(stream.as_mut().poll_flush(context)).is_ok())
         });
-        self.presence.seems_open()
+        self.presence.stays_open(proof).await
             && (proof == Proof::NotClosed
                 || write_ahead.await && self.presence.acknowledges().await)
     }

@@ -10,6 +10,7 @@ use std::net::Shutdown;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use hawser_broker::Proof;
 use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
 use parking_lot::Mutex;
@@ -42,6 +43,7 @@ const WATCHING: TcpKeepalive = TcpKeepalive::new()
 /// One lost packet makes no silence this long.
 const SILENCE: Duration = Duration::from_secs(7);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// An abort waits for this, and is itself answered after 2 s.
 const CLOSURE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -80,6 +82,17 @@ impl Presence {
     pub fn send_now(&self, bytes: &[u8]) -> usize {
         let send = || SockRef::from(self.0.upgrade()?.lock().stream.as_ref()?).send(bytes).ok();
         send().unwrap_or(0)
+    }
+
+    /// Waits for as long as the proof demands. False if the connection ends first.
+    pub async fn stays_open(&self, proof: Proof) -> bool {
+        let start = Instant::now();
+        while let Proof::StaysOpen(time) = proof
+            && let Some(rest) = time.checked_sub(start.elapsed()).filter(|_| self.seems_open())
+        {
+            sleep(rest.min(LOOK_INTERVAL)).await;
+        }
+        self.seems_open()
     }
 
     /// Waits until all that has been written is acknowledged. False if the connection ends first.
@@ -127,10 +140,6 @@ impl Presence {
             }
         }
         self.keep_alive(&KEEPALIVE);
-    }
-
-    pub fn reset_at_closure(&self) {
-        self.0.upgrade().map(Socket).into_iter().for_each(Socket::reset);
     }
 
     fn keep_alive(&self, settings: &TcpKeepalive) {

@@ -1,6 +1,7 @@
 //! What a broker asks of the controller on a client's or an operator's behalf.
 
 mod configs;
+mod destruction;
 mod in_doubt;
 mod metadata_wait;
 mod mirror;
@@ -133,7 +134,7 @@ pub enum Reply {
 }
 
 impl Reply {
-    /// In place of the index in [`Self::Overtaken`]: the request would undo that change, and must be refused.
+    /// In place of the index in [`Self::Overtaken`]: the request would undo that change.
     pub const UNDOES: u64 = u64::MAX;
 }
 

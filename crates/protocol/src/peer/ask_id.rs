@@ -18,12 +18,15 @@ pub struct AsOf {
     pub connection: Option<u64>,
     /// A hash of its user and client id.
     pub client: Option<u64>,
+    /// The client may have timed out, and repeats a refused change unseen. So whatever overtakes it counts as undone.
+    pub is_doubted: bool,
 }
 
 hawser_format::schema! {
     struct AsOf {
         0 index: u64, 1 connection: Option<u64>,
         2 client: Option<u64> [since 6, ignorable],
+        110 is_doubted: bool [since 7, ignorable],
     }
     fixed AskId { boot: Nonce, serial: u64 }
 }

@@ -45,7 +45,7 @@ plays! {
 }
 
 fn administrators(cluster: &Subject, client: Client, count: usize) -> Result<Vec<Program>> {
-    (0..count).map(|_| client.administrator(cluster, count > 1)).collect()
+    (0..count).map(|_| client.administrator(cluster)).collect()
 }
 
 /// An order that is silently dropped makes the next one fail. A listing makes some clients refresh
@@ -75,7 +75,7 @@ fn takes_turns_with_another_at_one_topic(client: Client) -> Result<()> {
 /// Java, franz-go and sarama are refused that, and repeat it unseen.
 fn deletes_anothers_topic_after_an_idle_spell(client: Client) -> Result<()> {
     let cluster = Subject::start(3)?;
-    let mut admin = client.administrator(&cluster, false)?;
+    let mut admin = client.administrator(&cluster)?;
     admin.order("create first")?;
     sleep(IDLE_SPELL);
     cluster.admin().create_topic(TOPIC, 1)?;
@@ -85,11 +85,11 @@ fn deletes_anothers_topic_after_an_idle_spell(client: Client) -> Result<()> {
     cluster.finish()
 }
 
-/// All but the first are refused, and repeated unseen.
+/// sarama's are refused, and repeated unseen.
 fn purges_after_idle_spells(client: Client) -> Result<()> {
     let cluster = Subject::start(3)?;
     cluster.admin().create_topic(TOPIC, 1)?;
-    let mut admin = client.administrator(&cluster, false)?;
+    let mut admin = client.administrator(&cluster)?;
     for round in 0..3 {
         let mut producer = Client::Kcat.producer(&cluster, TOPIC, &["none"])?;
         producer.write(&lines(scans(round)))?;
@@ -107,7 +107,7 @@ fn deletes_a_group_after_idle_spells(client: Client) -> Result<()> {
     let cluster = Subject::start(3)?;
     cluster.admin().create_topic(TOPIC, 1)?;
     cluster.admin().committed_offsets(GROUP)?;
-    let mut admin = client.administrator(&cluster, false)?;
+    let mut admin = client.administrator(&cluster)?;
     for _ in 0..3 {
         admin.order(&format!("set-offset {TOPIC} {GROUP} 7"))?;
         sleep(IDLE_SPELL);
@@ -122,7 +122,7 @@ fn deletes_a_group_after_idle_spells(client: Client) -> Result<()> {
 fn lowers_and_restores_a_retention(client: Client) -> Result<()> {
     let cluster = Subject::start(3)?;
     cluster.admin().create_topic(TOPIC, 1)?;
-    let mut admin = client.administrator(&cluster, false)?;
+    let mut admin = client.administrator(&cluster)?;
     for millis in [1000, 604_800_000].repeat(20) {
         admin.order(&format!("retain {TOPIC} {millis}"))?;
     }
@@ -134,12 +134,8 @@ fn lowers_and_restores_a_retention(client: Client) -> Result<()> {
 fn rewinds_its_own_reader(client: Client) -> Result<()> {
     let cluster = Subject::start(3)?;
     cluster.admin().create_topic(TOPIC, 1)?;
-    // The first rewind can be refused, so it is of another's commit.
     cluster.admin().committed_offsets(GROUP)?;
-    let mut other = Client::Sarama.administrator(&cluster, false)?;
-    other.order(&format!("set-offset {TOPIC} {GROUP} 100"))?;
-    other.finish()?;
-    let mut admin = client.administrator(&cluster, false)?;
+    let mut admin = client.administrator(&cluster)?;
     admin.order(&format!("set-offset {TOPIC} {GROUP} 50"))?;
     for round in 0..6 {
         admin.order(&format!("commit {TOPIC} {GROUP} 100"))?;

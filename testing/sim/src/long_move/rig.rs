@@ -126,7 +126,7 @@ impl Rig {
         let id = self.dice.seed();
         self.step_broker(
             A,
-            Some(Event::Ask { id, rights: Rights::UNLIMITED, author: None, request }),
+            Some(Event::Ask { id, rights: Rights::UNLIMITED, author: None, request, seen: None }),
         );
     }
 

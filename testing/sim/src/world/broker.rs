@@ -53,9 +53,7 @@ impl Sim {
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Respond { id, response } => self.respond(node, id, response),
-            Effect::Close(connection) | Effect::Reset(connection) => {
-                self.hang_up_after_answers(connection)
-            }
+            Effect::Close(connection) => self.hang_up_after_answers(connection),
             Effect::Probe { id, caller: Caller::Kafka(request), proof } => {
                 self.probe(node, id, request, proof)
             }

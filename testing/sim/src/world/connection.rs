@@ -385,6 +385,7 @@ impl Sim {
         let delay = match proof {
             Proof::NotClosed => Duration::ZERO,
             Proof::Acknowledged => self.arrival_time() - self.now(),
+            Proof::StaysOpen(time) => time.max(self.arrival_time() - self.now()),
             Proof::Closed => {
                 let socket = client.and_then(|it| self.connections.sockets.get(&(it, node)));
                 let stalled_until = socket.map_or(Time::ZERO, |it| it.last_arrival);

@@ -23,7 +23,7 @@ impl Sim {
             let tell = move |sim: &mut Self| {
                 sim.tell_broker(
                     node,
-                    Event::Ask { id, rights: Rights::UNLIMITED, author: None, request },
+                    Event::Ask { id, rights: Rights::UNLIMITED, author: None, request, seen: None },
                 )
             };
             self.in_process(node, millis(1), tell);

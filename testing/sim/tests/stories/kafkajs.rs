@@ -404,3 +404,18 @@ fn a_send_that_fails_in_one_partition_is_appended_in_no_other() {
         assert_eq!(codes, [code; 2]);
     }
 }
+
+// A known bug: journal/bugs/abort-behind-nginx-makes-kafkajs-lose-records.md
+#[test]
+#[should_panic = "its next send can cross the closure"]
+fn an_abort_closes_no_connection_of_kafkajs() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let kept = sim.open(sim.leader(truck.scans).unwrap());
+    truck.begin(&mut sim);
+    send(&mut sim, &kept, &mut truck, "aborted").unwrap();
+
+    truck.end(&mut sim, Abort).unwrap();
+    sim.run_for(millis(100));
+
+    assert!(sim.is_open(&kept), "its next send can cross the closure");
+}

@@ -2,8 +2,10 @@
 //! does nothing to the next transaction. A producer that still uses such a connection goes on.
 
 mod abandoned;
+mod closures;
 mod joins;
 mod operators;
+mod plain_use;
 mod proxied;
 
 use std::time::Duration;

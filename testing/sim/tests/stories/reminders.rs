@@ -41,6 +41,7 @@ fn is_closed_after(software: &'static str, steps: &[Step]) -> bool {
 #[test]
 fn librdkafkas_connection_is_closed_if_its_offsets_do_not_follow() {
     assert!(is_closed_after(LIBRDKAFKA, &[Step::Add]));
+    assert!(is_closed_after(LIBRDKAFKA, &[Step::Add, Step::Offsets, Step::Add]));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! coordinators and logs.
 
 mod failures;
+mod late;
 pub mod letters;
 mod logs;
 mod sessions;

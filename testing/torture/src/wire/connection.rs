@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::{
-    ApiVersionsRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
+    ApiKey, ApiVersionsRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
     SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
@@ -82,7 +82,7 @@ impl Connection {
                 None => self.open().await?,
             };
             if self.is_careless && rand::random_bool(LATE_CHANCE) {
-                tokio::spawn(send_late(socket, encode(version, requests)?));
+                tokio::spawn(send_late(socket, encode(version, requests)?, R::KEY));
                 bail!("the connection is given up");
             }
             let responses = exchange(&mut socket, version, requests).await?;
@@ -120,10 +120,14 @@ impl Connection {
     }
 }
 
-async fn send_late(mut socket: Socket, frames: BytesMut) -> Result<()> {
+async fn send_late(mut socket: Socket, frames: BytesMut, key: i16) -> Result<()> {
     sleep(LONGEST_DELAY.mul_f64(rand::random::<f64>().powi(4))).await;
     socket.write_all(&frames).await?;
     socket.flush().await?;
+    // Only the closure behind it tells a late commit from a timely rewind.
+    if key == ApiKey::OffsetCommit as i16 {
+        socket.shutdown().await?;
+    }
     // A broker that saw the socket close might drop the requests unread.
     timeout(REQUEST_TIMEOUT, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await??;
     Ok(())

@@ -150,6 +150,9 @@ fn alter_all<Resource>(
             })
         });
         let routes = routes.collect();
+        if !topics.is_empty() && !changes.is_empty() {
+            admin.divide();
+        }
         if !topics.is_empty() {
             admin.send(topics_slot, Request::AlterTopics { topics, validate_only }, NO_TIMEOUT);
         }

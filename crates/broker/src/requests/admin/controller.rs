@@ -15,8 +15,6 @@ use hawser_protocol::peer::admin::{ActiveController, Operation, Plan, Rejection,
 use hawser_protocol::peer::control::LEASE;
 
 use crate::disks::Disks;
-use crate::event::ConnectionId;
-use crate::late::ledger::Subject;
 use crate::requests::context::Context;
 use crate::requests::wire::text;
 use crate::view::View;
@@ -68,7 +66,7 @@ pub struct Exchange {
     began: Option<Instant>,
     /// Whether the audit log has its changes, and so is to have their refusals.
     pub is_audited: bool,
-    /// Whether one of its changes has been refused for that.
+    /// Whether it has been refused as late. No part of it has then taken effect.
     pub may_be_late: bool,
 }
 
@@ -185,27 +183,10 @@ impl<'a, 'b> Admin<'a, 'b> {
         self.exchange.replies.first()
     }
 
-    /// The controller hears nothing of a deletion that finds no topic. But its client may then create one, which
-    /// a late first try of that deletion must spare.
-    pub fn check_deletion(
-        &mut self,
-        topic: &TopicRef,
-        found: Checked<TopicId>,
-    ) -> Checked<TopicId> {
-        let (TopicRef::Name(name), Some(own)) = (topic, self.cx.sent.as_of.connection) else {
-            return found;
-        };
-        let (own, subject) = (ConnectionId(own), Subject::TopicDeletion(name));
-        let late = self.cx.late_mut();
-        if found.is_err() {
-            late.note_deletion(own, subject, self.view.now());
-        } else if !self.exchange.has_sent_changes()
-            && late.of(own).is_some_and(|it| late.was_repeated(it, subject))
-        {
-            self.exchange.may_be_late = true;
-            return Err(may_be_late());
-        }
-        found
+    /// The request takes several questions to the controller. None of them is refused as late, since the client would
+    /// then repeat the others too.
+    pub fn divide(&mut self) {
+        self.cx.sent.is_whole = false;
     }
 
     pub fn operate(
@@ -262,12 +243,11 @@ impl<'a, 'b> Admin<'a, 'b> {
             self.exchange.routes = Some(routes);
             return None;
         }
-        let undecided = if self.exchange.may_be_late { may_be_late } else { unanswered };
         let lists = self.exchange.replies.drain(..).map(|reply| reply.and_then(T::list_in));
         let mut decided: Vec<_> = lists.map(|list| list.unwrap_or_default().into_iter()).collect();
         let results = routes
             .into_iter()
-            .map(|slot| decided[slot?].next().unwrap_or_else(|| Err(undecided())));
+            .map(|slot| decided[slot?].next().unwrap_or_else(|| Err(unanswered())));
         Some(results.collect())
     }
 
@@ -278,6 +258,10 @@ impl<'a, 'b> Admin<'a, 'b> {
     }
 
     pub fn send(&mut self, slot: usize, request: Request, timeout_ms: i32) {
+        assert!(
+            !self.cx.sent.is_whole || self.cx.waits() == 0,
+            "only a request of one question may be refused"
+        );
         self.author.asks(&self.view.cluster, &request);
         self.exchange.is_audited |= hawser_access::audit::is_change(&request);
         self.cx.change(Some(slot), request, kafka::timeout(timeout_ms).max(MIN_TIMEOUT));
@@ -292,12 +276,6 @@ fn monotonic_time(view: &View) -> Instant {
 fn unanswered() -> Rejection {
     let advice = "no controller answered in time; the change may still take effect";
     Rejection::new(ErrorCode::RequestTimedOut, advice)
-}
-
-/// Clients meet this code by repeating their request.
-fn may_be_late() -> Rejection {
-    let why = "another connection has changed the same thing since this one was opened; repeat the request";
-    Rejection::new(ErrorCode::NotController, why)
 }
 
 fn silence() -> Rejection {

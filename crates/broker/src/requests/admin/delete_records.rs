@@ -20,7 +20,6 @@ use hawser_protocol::kafka::{self, ErrorCode, Response, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::Request;
 
 use crate::clock::TICK;
-use crate::late::ledger::Subject;
 use crate::replicas::Leading;
 use crate::requests::connections::Connection;
 use crate::requests::context::{Context, Progress};
@@ -82,9 +81,6 @@ pub fn handle(
         )
     }));
     let now = cx.view.now();
-    for (topic, index, _) in deletions.iter().filter(|it| it.2.is_ok()) {
-        cx.late_mut().note_deletion(sender.id(), Subject::RecordDeletion(topic, *index), now);
-    }
     let must_check =
         cx.view.config.security.authenticates && deletions.iter().any(|it| it.2.is_ok());
     let unchecked = must_check.then(|| Author(sender.user.clone(), sender.client));
@@ -95,18 +91,6 @@ pub fn handle(
         return Progress::Wait(request);
     }
     request.confirm_leaders(cx)
-}
-
-/// Makes a client send its deletion again.
-pub fn refusal_if_late(request: &DeleteRecordsRequest) -> Response {
-    let refused = Err(ErrorCode::NotLeaderOrFollower);
-    let deletions = request.topics.iter().flat_map(|topic| {
-        topic.partitions.iter().map(move |it| (topic.name.0.clone(), it.partition_index, refused))
-    });
-    let (deadline, unchecked, is_storing) = Default::default();
-    DeleteRecords { deadline, unchecked, is_storing, deletions: deletions.collect() }
-        .into_response()
-        .into()
 }
 
 /// While no controller answers, the request soon fails and is retried. Otherwise it would hold up the

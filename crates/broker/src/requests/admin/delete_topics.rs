@@ -25,10 +25,10 @@ pub fn handle(admin: &mut Admin, request: &DeleteTopicsRequest) -> Option<Delete
             asked.push(topic);
         }
     }
-    let mut resolve = |topic| match mentions[topic] {
+    let resolve = |topic| match mentions[topic] {
         1 => (view.name_of(topic).into_iter())
             .try_for_each(|name| rights.demand_of_topic_or_cluster(Delete, name))
-            .and_then(|()| admin.check_deletion(topic, controller::topic_id(view, topic))),
+            .and_then(|()| controller::topic_id(view, topic)),
         _ => Err(Rejection::new(ErrorCode::InvalidRequest, "name each topic only once")),
     };
     let topics = Vec::from_iter(asked.iter().map(|topic| freshness.qualify(resolve(topic))));

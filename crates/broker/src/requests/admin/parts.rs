@@ -51,6 +51,9 @@ pub fn in_parts<'a, Item, Name: Ord, T, Row>(
         before == 0 || before < parts.partitions_per_part && total <= MOST_NEW_PARTITIONS as usize
     });
     let places = parts.rows.len()..parts.rows.len() + taken.count();
+    if places.len() < items.len() {
+        admin.divide();
+    }
     let part = places.clone().map(|place| parts.check(place).map(|()| &items[place]));
     let results = decide(admin, part.collect())?;
     let timed_out = ErrorCode::RequestTimedOut.code();

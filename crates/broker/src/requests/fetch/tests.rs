@@ -33,7 +33,7 @@ fn a_revocation_reaches_a_consumer_without_a_session_whose_partition_is_idle() {
     let user = User { name: "leaver".into(), proof: Proof::Certificate, is_super: false };
     let (connection, client) = (ConnectionId(1), ([127, 0, 0, 1].into(), ListenerId(0)));
     requests.connect(connection, client, user, &shared.view);
-    coordinators.late_mut().connect(connection, &shared.view);
+    coordinators.late_mut().connect(connection, "leaver", &shared.view);
     let topic = FetchTopic::default()
         .with_topic(TopicName("scans".into()))
         .with_partitions(vec![FetchPartition::default()]);

@@ -7,7 +7,7 @@
 //! address over, since earlier versions take two brokers with one address for the same.
 //!
 //! An admin client asks for no topics or for all, and then sends some requests to every broker. It
-//! is told only of the brokers that are up, as by Kafka, and so are other clients.
+//! is told of the others only for as long as Kafka takes to miss one, so that a short pause destroys no handle.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +21,9 @@ use crate::view::View;
 
 /// Longer than librdkafka keeps a leader or a coordinator without asking again, by default.
 const LISTED_FOR: Duration = Duration::from_secs(15 * 60);
+
+/// Kafka's default session timeout for brokers.
+const LISTED_TO_ADMINS_FOR: Duration = Duration::from_secs(9);
 
 /// Each broker that is down or has since been removed, and when it was first seen to be down.
 #[derive(Default)]
@@ -39,12 +42,19 @@ impl Departed {
         });
     }
 
-    /// `is_told` says that the request is librdkafka's, and names topics.
+    /// Whether one went a moment ago that the client of a connection this old may know.
+    pub fn has_just_left(&self, view: &View, opened_at: Instant) -> bool {
+        self.0
+            .values()
+            .any(|&(_, since)| opened_at < since && view.now() - since < LISTED_TO_ADMINS_FOR)
+    }
+
+    /// `is_told` says that the request is librdkafka's, and names topics or comes just after a departure.
     pub fn audience(&self, view: &View, listener: ListenerId, is_told: bool) -> Audience {
         let recent =
             self.0.values().filter(|(_, since)| is_told && view.now() - *since < LISTED_FOR);
         let departed = recent.filter_map(|(dead, _)| Listed::of(view, dead, listener)).collect();
-        Audience { listener, departed, controller: view.config.id }
+        Audience { listener, departed }
     }
 }
 

@@ -23,16 +23,6 @@ pub struct Audience {
     pub listener: ListenerId,
     /// The brokers that are listed although they are down.
     pub departed: Vec<Listed>,
-    pub controller: NodeId,
-}
-
-impl Audience {
-    /// Names that broker as the controller, if the answer lists it.
-    pub fn led_by(self, view: &View, controller: NodeId) -> Self {
-        let listed = view.cluster.broker(controller).filter(|it| it.is_up());
-        let listed = listed.and_then(|it| view.config.address_of(it, self.listener));
-        if listed.is_some() { Self { controller, ..self } } else { self }
-    }
 }
 
 /// What a Metadata response says of a broker.
@@ -70,7 +60,7 @@ pub fn describe(
         Some(named) => named.iter().map(describe_named).collect(),
         None => cluster.topics().map(|topic| describe_topic(view, topic, listener)).collect(),
     };
-    without_topics(view, audience, describe_brokers(view, audience).collect()).with_topics(topics)
+    without_topics(view, describe_brokers(view, audience).collect()).with_topics(topics)
 }
 
 pub fn describe_brokers(
@@ -88,14 +78,11 @@ pub fn describe_brokers(
     })
 }
 
-pub fn without_topics(
-    view: &View,
-    audience: &Audience,
-    brokers: Vec<MetadataResponseBroker>,
-) -> MetadataResponse {
+pub fn without_topics(view: &View, brokers: Vec<MetadataResponseBroker>) -> MetadataResponse {
     MetadataResponse::default()
         .with_cluster_id(Some(text(&view.config.cluster)))
-        .with_controller_id(broker_id(audience.controller))
+        // Any broker forwards changes, and the client has surely reached this one.
+        .with_controller_id(broker_id(view.config.id))
         .with_brokers(brokers)
 }
 

@@ -131,9 +131,7 @@ impl Slices {
         let mut draft = answer.draft.take().unwrap_or_else(|| {
             // A broker may have died while the answer waited for its turn.
             let (audience, is_told) = (&mut answer.key.2, answer.asking.is_told_of_departed);
-            *audience = departed
-                .audience(cx.view, audience.listener, is_told)
-                .led_by(cx.view, audience.controller);
+            *audience = departed.audience(cx.view, audience.listener, is_told);
             Draft::new(cx.view, &answer.key)
         });
         draft.add_slice(cx.view, &answer);
@@ -142,8 +140,7 @@ impl Slices {
             cx.sleep(0, PAUSE);
             return Progress::Wait(shared);
         }
-        let mut rest =
-            without_topics(cx.view, &answer.key.2, draft.brokers.into_values().collect());
+        let mut rest = without_topics(cx.view, draft.brokers.into_values().collect());
         if let Some(extras) = &answer.extras {
             rest = extras.add_to(rest);
             rest.topics.drain(..).for_each(|denied| draft.rows.push(&denied).expect(ENCODES));

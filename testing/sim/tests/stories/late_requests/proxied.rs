@@ -1,14 +1,13 @@
-//! A proxy holds requests back and keeps their connection open, so every probe passes. None of the copies undoes a
-//! later change, and a client that still waits succeeds on its next connection.
+//! A proxy holds requests back and never passes their client's closure on, so every probe passes. The stories that are
+//! expected to fail are of one open bug, journal/bugs/late-change-looks-like-a-timely-one.md, which names their twins.
 
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
 use hawser_protocol::kafka::messages::{
-    AlterConfigsRequest, ApiVersionsRequest, ConsumerGroupHeartbeatRequest, DeleteGroupsRequest,
-    DeleteTopicsRequest, IncrementalAlterConfigsRequest, MetadataRequest, TopicName,
-    alter_configs_request,
+    AlterConfigsRequest, ApiVersionsRequest, DeleteGroupsRequest, DeleteTopicsRequest,
+    IncrementalAlterConfigsRequest, MetadataRequest, TopicName, alter_configs_request,
 };
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
@@ -30,26 +29,30 @@ fn deliver_copies(sim: &mut Sim, on: &Connection, mut send: impl FnMut(&mut Sim)
     }
 }
 
-fn set(
+pub fn set(
     sim: &mut Sim,
     on: &Connection,
     of: PartitionId,
-    (name, value): Config,
+    config: Config,
 ) -> Result<(), ErrorCode> {
+    result(sim.request_on(on, &change(sim, of, config), 1)?.responses[0].error_code)
+}
+
+pub fn change(sim: &Sim, of: PartitionId, (name, value): Config) -> IncrementalAlterConfigsRequest {
     let config = AlterableConfig::default().with_name(name.into()).with_value(Some(value.into()));
     let resource = AlterConfigsResource::default().with_resource_type(2).with_configs(vec![config]);
     let resources = vec![resource.with_resource_name(sim.target(of).topic.0)];
-    let request = IncrementalAlterConfigsRequest::default().with_resources(resources);
-    result(sim.request_on(on, &request, 1)?.responses[0].error_code)
+    IncrementalAlterConfigsRequest::default().with_resources(resources)
 }
 
-type Config = (&'static str, &'static str);
-const BRIEF: Config = ("retention.ms", "1");
-const WEEK: Config = ("retention.ms", "604800000");
-const SMALL: Config = ("max.message.bytes", "99999");
-const LARGE: Config = ("max.message.bytes", "999999");
+pub type Config = (&'static str, &'static str);
+pub const BRIEF: Config = ("retention.ms", "1");
+pub const WEEK: Config = ("retention.ms", "604800000");
+pub const SMALL: Config = ("max.message.bytes", "99999");
+pub const LARGE: Config = ("max.message.bytes", "999999");
 
 #[test]
+#[should_panic = "max_batch_bytes: 99999,"]
 fn a_late_config_undoes_no_later_value() {
     // At another broker it is its own client's, which is trusted only where no record is at stake.
     for (software, elsewhere, [late, later]) in [
@@ -84,9 +87,7 @@ fn a_client_that_sends_its_changes_to_any_broker_is_not_refused() {
     }
 }
 
-// A known bug: journal/bugs/admin-client-must-repeat-a-change.md. The next is its late twin.
 #[test]
-#[should_panic = "left: Err(NetworkException)"]
 fn a_client_lowers_and_restores_a_retention_at_any_broker() {
     let (mut sim, scans, _) = three_replicas();
     let pool = [A, B, C].map(|it| sim.open_as(it, "sarama"));
@@ -95,69 +96,12 @@ fn a_client_lowers_and_restores_a_retention_at_any_broker() {
     }
 }
 
-#[test]
-fn aiokafkas_other_idle_connections_are_closed_before_its_change_of_configs_is_answered() {
-    let (mut sim, scans, _) = three_replicas();
-    let [idle, changer, reader] = [A, B, C].map(|it| sim.open_with_id(it, "aiokafka", 0));
-    let stranger = sim.open_with_id(C, "another", 0);
-    let want = requests::Want { offset: Default::default(), leader_epoch: -1, max_bytes: 1 };
-    sim.request_on(&reader, &requests::fetch(&[(&sim.target(scans), want)], millis(1)), 11)
-        .unwrap();
-    let none = alter_configs_request::AlterConfigsResource::default().with_resource_type(2);
-    let none = vec![none.with_resource_name(sim.target(scans).topic.0)];
-
-    sim.request_on(&changer, &AlterConfigsRequest::default().with_resources(none), 1).unwrap();
-
-    assert_eq!(
-        [idle, changer, reader, stranger].map(|it| sim.is_open_at_broker(&it)),
-        [false, true, true, true]
-    );
-}
-
-/// Each would go through all its old connections, and franz-go waits twice as long at each.
-#[test]
-fn a_change_of_configs_or_a_refusal_closes_the_other_connections_of_a_client_that_reconnects_unseen()
- {
-    for software in ["kgo", "apache-kafka-java", "kafka-python", "sarama"] {
-        for is_refused in [false, true] {
-            let (mut sim, scans, _) = three_replicas();
-            let pool = [A, B, C].map(|it| sim.open_as(it, software));
-            if is_refused {
-                let rival = sim.open_with_id(A, "another", 2);
-                set(&mut sim, &rival, scans, WEEK).unwrap();
-            }
-
-            assert_eq!(set(&mut sim, &pool[0], scans, BRIEF).is_err(), is_refused);
-
-            let is_open = [1, 2].map(|it| sim.is_open_at_broker(&pool[it]));
-            assert_eq!(
-                is_open,
-                [matches!(software, "kafka-python" | "sarama"); 2],
-                "{software}, refused: {is_refused}"
-            );
-        }
-    }
-}
-
-/// All of franz-go's programs share a client id, and a share session ends with its connection.
-#[test]
-fn a_change_of_configs_closes_no_connection_of_a_member() {
-    let (mut sim, scans, _) = three_replicas();
-    let [admin, member] = [A, B].map(|it| sim.open_as(it, "kgo"));
-    sim.request_on(&member, &ConsumerGroupHeartbeatRequest::default(), 0).unwrap();
-
-    set(&mut sim, &admin, scans, WEEK).unwrap();
-
-    assert!(sim.is_open_at_broker(&member));
-}
-
-/// Neither is closed ahead, which would spare a late request its judgement.
 fn two_of_aiokafka(sim: &mut Sim) -> [Connection; 2] {
-    sim.lose(|it| matches!(it.message, Some(Message::CloseAhead(_))));
     [A, B].map(|it| sim.open_with_id(it, "aiokafka", 0))
 }
 
 #[test]
+#[should_panic = "is_err()"]
 fn a_retention_that_was_given_up_a_moment_ago_is_not_lowered_behind_its_repeat_and_a_restore() {
     let (mut sim, scans, _) = three_replicas();
     let [delayed, other] = two_of_aiokafka(&mut sim);
@@ -167,6 +111,7 @@ fn a_retention_that_was_given_up_a_moment_ago_is_not_lowered_behind_its_repeat_a
 }
 
 #[test]
+#[should_panic = "is_err()"]
 fn a_request_that_was_held_back_with_it_does_not_make_a_late_retention_look_timely() {
     let (mut sim, scans, _) = three_replicas();
     let [proxied, other] = [A, B].map(|it| sim.open_as(it, "sarama"));
@@ -180,6 +125,7 @@ fn a_request_that_was_held_back_with_it_does_not_make_a_late_retention_look_time
 
 /// As when a task is cancelled, and its last clause restores the retention.
 #[test]
+#[should_panic = "is_err()"]
 fn a_retention_that_was_given_up_without_a_timeout_is_not_lowered_after_it_was_restored() {
     let (mut sim, scans, _) = three_replicas();
     configure(&mut sim, A, scans, WEEK.0, WEEK.1);
@@ -190,6 +136,7 @@ fn a_retention_that_was_given_up_without_a_timeout_is_not_lowered_after_it_was_r
 }
 
 #[test]
+#[should_panic = "is_err()"]
 fn a_late_retention_undoes_no_return_to_the_defaults() {
     let (mut sim, scans, _) = three_replicas();
     let [proxied, other] = [A, B].map(|it| sim.open_as(it, "sarama"));
@@ -202,6 +149,7 @@ fn a_late_retention_undoes_no_return_to_the_defaults() {
 }
 
 #[test]
+#[should_panic = "is_err()"]
 fn a_late_config_undoes_no_later_one_that_changed_nothing() {
     let (mut sim, scans, _) = three_replicas();
     configure(&mut sim, A, scans, WEEK.0, WEEK.1);
@@ -235,6 +183,7 @@ fn a_change_is_taken_after_anothers_change_of_another_config_or_its_own_repeat_o
 }
 
 #[test]
+#[should_panic = "the new topic is deleted"]
 fn no_copy_of_a_deletion_takes_a_topic_that_was_created_after_its_repeat() {
     for did_exist in [false, true] {
         let mut sim = Sim::with_brokers(3);
@@ -254,86 +203,8 @@ fn no_copy_of_a_deletion_takes_a_topic_that_was_created_after_its_repeat() {
     }
 }
 
-/// Its `delete_topics` raises nothing, whatever the answer says.
 #[test]
-fn aiokafka_gets_no_answer_to_a_deletion_that_is_refused() {
-    let (mut sim, scans, _) = three_replicas();
-    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![sim.target(scans).topic]);
-    let admin = sim.open_with_id(A, "aiokafka", 0);
-    create_anew(&mut sim, scans);
-
-    let codes = [(); 2].map(|()| Ok(sim.request_on(&admin, &deletion, 3)?.responses[0].error_code));
-
-    assert_eq!(codes, [Err(ErrorCode::NetworkException), Ok(0)]);
-}
-
-fn controller_on(sim: &mut Sim, on: &Connection) -> NodeId {
-    NodeId::new(*sim.request_on(on, &MetadataRequest::default(), 9).unwrap().controller_id as u32)
-}
-
-/// A client with a connection to each broker, which has made a change through `C`.
-fn claimed_client() -> (Sim, [Connection; 3]) {
-    let mut sim = Sim::with_brokers(3);
-    let own = [A, B, C].map(|it| sim.open_with_id(it, "rdkafka", 2));
-    assert_eq!(own.each_ref().map(|it| controller_on(&mut sim, it)), [A, B, C]);
-    change_on(&mut sim, &own[2]);
-    (sim, own)
-}
-
-fn change_on(sim: &mut Sim, on: &Connection) {
-    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![TopicName("none".into())]);
-    sim.request_on(on, &deletion, 3).unwrap();
-    sim.run_for(millis(10));
-}
-
-#[test]
-fn all_brokers_name_the_one_that_takes_a_clients_changes_while_it_is_up() {
-    let (mut sim, own) = claimed_client();
-    sim.run_for(seconds(100));
-    assert_eq!(own.each_ref().map(|it| controller_on(&mut sim, it)), [C; 3]);
-    let empty = AlterConfigsRequest::default();
-    sim.request_on(&own[0], &empty, 1).unwrap();
-    assert_eq!(own.each_ref().map(|it| controller_on(&mut sim, it)), [C; 3]);
-
-    sim.kill(C, Crash);
-    sim.run_for(seconds(15));
-
-    assert_eq!([0, 1].map(|it| controller_on(&mut sim, &own[it])), [A, B]);
-}
-
-#[test]
-fn another_client_and_a_later_process_are_told_of_a_controller_that_they_have_reached() {
-    let (mut sim, _) = claimed_client();
-    let [sibling, other] = ["rdkafka", "kgo"].map(|it| sim.open_with_id(B, it, 2));
-    assert_eq!([&sibling, &other].map(|it| controller_on(&mut sim, it)), [C, B]);
-
-    sim.run_for(seconds(31));
-
-    let later = sim.open_with_id(B, "rdkafka", 2);
-    assert_eq!(controller_on(&mut sim, &later), B);
-}
-
-#[test]
-fn a_client_that_is_cut_off_from_its_controller_is_told_of_another() {
-    let (mut sim, own) = claimed_client();
-
-    sim.hold_up(&own[2], &MetadataRequest::default(), 9, seconds(60));
-    sim.run_for(seconds(15));
-
-    assert_eq!([0, 1].map(|it| controller_on(&mut sim, &own[it])), [A, B]);
-}
-
-/// So Kafka's tools can drain the lowest broker when no client can reach it.
-#[test]
-fn java_is_told_of_a_controller_that_it_has_reached() {
-    let mut sim = Sim::with_brokers(3);
-    let admin = sim.open_with_id(B, "adminclient-1", 2);
-    sim.request_on(&admin, &requests::hello("apache-kafka-java"), 3).unwrap();
-    let named = sim.request_on(&admin, &MetadataRequest::default(), 9).unwrap().controller_id;
-    assert_eq!(*named, B.get() as i32);
-}
-
-#[test]
+#[should_panic = "left: 2"]
 fn no_copy_of_a_deletion_of_all_records_takes_those_that_followed_its_repeat() {
     let (mut sim, scans, mut truck) = three_replicas();
     let mut deletion = requests::delete_records(&sim.target(scans), Default::default());
@@ -351,6 +222,7 @@ fn no_copy_of_a_deletion_of_all_records_takes_those_that_followed_its_repeat() {
 }
 
 #[test]
+#[should_panic = "left: Ok(-1)"]
 fn no_copy_of_a_first_commit_or_of_a_groups_deletion_undoes_a_successor_that_has_gone() {
     let (mut sim, scans, _, coordinator) = billing();
     let [reader, admin, successor] = [(); 3].map(|()| sim.open(coordinator));
@@ -406,6 +278,7 @@ fn is_abandoned_deletion_made(software: &'static str, of: &str) -> bool {
 }
 
 #[test]
+#[should_panic = "starts at 1 too soon"]
 fn no_purge_that_kafkajs_has_given_up_takes_later_records() {
     assert!(!is_abandoned_deletion_made("", "records"));
 }
@@ -448,6 +321,7 @@ fn commit_behind_a_successor(has_committed: bool, leader_epoch: i32) -> i64 {
 }
 
 #[test]
+#[should_panic = "left: 10"]
 fn a_reader_that_was_killed_a_moment_ago_sets_no_offset_back() {
     for (has_committed, leader_epoch) in [(false, 0), (true, -1), (false, -1)] {
         assert_eq!(commit_behind_a_successor(has_committed, leader_epoch), 90);
@@ -455,6 +329,7 @@ fn a_reader_that_was_killed_a_moment_ago_sets_no_offset_back() {
 }
 
 #[test]
+#[should_panic = "left: Ok(10)"]
 fn no_copy_of_a_first_commit_undoes_its_own_clients_on_an_older_connection() {
     let (mut sim, scans, _, coordinator) = billing();
     let [older, proxied] = [(); 2].map(|()| sim.open(coordinator));
