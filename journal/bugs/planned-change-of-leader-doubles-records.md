@@ -13,6 +13,6 @@ Its refusal waits up to 100 ms, so that it can name the successor, even on the s
 
 **Not built.** The deleted replica could linger and follow its successor until its writes are decided. That needs a follower which is in no metadata, on the leader's side too.
 
-**What is left.** If the controller takes over 1 s to end the move, or a broker over 100 ms to hear of an election, the last writes are in doubt as before.
+**What was left.** The timers [doubled records where commits were slow](slow-hand-over-doubles-records.md), and the refusals [harmed clients in a move between disks](move-between-disks-harms-clients.md).
 
 **Tests.** In `hand_overs.rs`: the three that end in `leaves_no_write_in_doubt`, and `what_a_stopping_leader_appends_before_it_hears_of_its_successor_is_acknowledged`.

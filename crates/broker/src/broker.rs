@@ -401,9 +401,9 @@ impl Broker {
         let state = self.shared.view.registered().map(|own| own.state);
         let (view, replicas) = (&self.shared.view, &self.replicas);
         let has_more = || replicas.has_more_to_hand_over(view);
-        let Some(next) = self.phase.next(view.now(), state, replicas.disks(), has_more) else {
-            return false;
-        };
+        let has_writes = || replicas.has_unanswered_writes();
+        let next = self.phase.next(view.now(), state, replicas.disks(), has_more, has_writes);
+        let Some(next) = next else { return false };
         match next {
             Phase::Serving => self.shared.out.push(Effect::Ready),
             Phase::Lingering { .. } => self.shared.view.is_leaving = true,

@@ -8,23 +8,30 @@
 //! over can still acknowledge its last writes. Every other outcome is reported as "in doubt", never
 //! as "not written".
 //!
-//! The I/O layer's budget for request memory bounds how much can wait. A request that times out
-//! releases its share of that budget while its batch stays in memory, so the replica then refuses
-//! new batches until that one is committed or truncated.
+//! A planned change of leader ends no wait. The successor's commit does.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use hawser_model::{Instant, LeaderEpoch, Offset};
-use hawser_replication::{LocalReplica, Log, Role, prefetch};
+use hawser_replication::{LocalReplica, Log, Role, TIMEOUTS_FOR_LAST_COMMIT, prefetch};
 
 use crate::metrics::Waited;
 use crate::outbox::Outbox;
 use crate::waiter::{InDoubt, Outcome, Waiter};
 
-/// How long waits continue after their replica has lost its leadership, or become unable to commit.
+/// How long waits continue after a fault has cost their replica its leadership, or made it unable to commit.
 const GRACE: Duration = Duration::from_millis(250);
 const NOT_STORED: u32 = u32::MAX;
+
+/// What the broker knows about a replica's chance to see its batches committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Prospect {
+    AsItsRole,
+    DiskHangs,
+    /// Its leadership has ended as planned. With the stall timeout.
+    HandOver(Duration),
+}
 
 struct Wait {
     /// An offset of the batch, which commits whole. `epoch` is the leader epoch that the batch was written in.
@@ -68,6 +75,7 @@ impl CommitWaits {
         self.waits.front().into_iter().for_each(prefetch);
     }
 
+    /// Whether a batch whose wait has timed out is still uncommitted.
     pub fn has_overdue_batch(&self, log: &Log) -> bool {
         self.overdue.is_some_and(|(last, epoch)| {
             (log.committed()..log.end()).contains(&last) && log.epochs().at(last) == epoch
@@ -118,7 +126,7 @@ impl CommitWaits {
     pub fn settle(
         &mut self,
         replica: &LocalReplica,
-        disk_hangs: bool,
+        prospect: Prospect,
         now: Instant,
         mut end: impl FnMut(Waiter, Result<(), InDoubt>, Waited),
     ) {
@@ -140,11 +148,15 @@ impl CommitWaits {
 
         let doubt = match &replica.role {
             Role::Leader(leader) if !leader.meets_min_isr() => Some(InDoubt::UnderMinIsr),
-            Role::Leader(leader) if !leader.is_cut_off() && !disk_hangs => None,
+            Role::Leader(leader) if !leader.is_cut_off() && prospect != Prospect::DiskHangs => None,
             _ => Some(InDoubt::Unknown),
         };
         self.cannot_commit_since = doubt.map(|_| self.cannot_commit_since.unwrap_or(now));
-        let grace = if matches!(replica.role, Role::Idle) { Duration::ZERO } else { GRACE };
+        let grace = match (&replica.role, prospect) {
+            (Role::Idle, _) => Duration::ZERO,
+            (_, Prospect::HandOver(timeout)) => GRACE.max(timeout * TIMEOUTS_FOR_LAST_COMMIT),
+            _ => GRACE,
+        };
         let give_up = self.cannot_commit_since.is_some_and(|since| now - since >= grace);
         if doubt.is_some() || self.first_deadline.is_some_and(|first| first <= now) {
             let is_lost = |wait: &Wait| give_up || wait.deadline <= now || !wait.is_in(log);
@@ -167,7 +179,7 @@ mod tests {
     use crate::fixtures::{SECOND, batch, leader_of, partition, waiter, woken};
 
     /// Appends a batch that waits for a second and never commits. Settles at each of `times`, and
-    /// returns what ended then, and whether the replica refuses further batches in the end.
+    /// returns what ended then, and whether a batch is overdue in the end.
     fn wait_in(partition: Partition, times: [Duration; 2]) -> ([Vec<String>; 2], bool) {
         let (mut replica, mut waits, mut out) =
             (leader_of(&partition), CommitWaits::default(), Outbox::default());
@@ -176,14 +188,14 @@ mod tests {
         waits.add(log, last, Instant::default(), SECOND, waiter(1));
         let ended = times.map(|time| {
             let end = |waiter, result, _| out.wake(waiter, Outcome::Committed(result));
-            waits.settle(&replica, false, Instant::default() + time, end);
+            waits.settle(&replica, Prospect::AsItsRole, Instant::default() + time, end);
             woken(&mut out)
         });
         (ended, waits.has_overdue_batch(&replica.log))
     }
 
     #[test]
-    fn a_write_that_times_out_is_in_doubt_and_holds_back_further_writes() {
+    fn a_write_that_times_out_is_in_doubt_and_overdue() {
         let ([early, late], is_overdue) = wait_in(partition(), [SECOND / 2, SECOND]);
         assert!(early.is_empty() && is_overdue);
         assert_eq!(late, ["1: Committed(Err(Unknown))"]);

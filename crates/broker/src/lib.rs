@@ -13,7 +13,7 @@
 //! | groups and transactions | `coordinators`, `producer_ids` | the coordinator runtime |
 //! | the replica manager | `replica_manager` | `ReplicaManager` |
 //! | its parts | `backfills`, `confirmation`, `stream`, `disks`, `log_start`, `tier`, `tail_budget`, `overload_detector` | the replica fetchers, `LogManager` |
-//! | the replicas | `replicas`, `commit_waits`, `compaction` | `Partition` |
+//! | the replicas | `replicas`, `commit_waits`, `fragile_writers`, `compaction` | `Partition` |
 //! | lent to all | `env`: the `view`, the `outbox` and the `controller_link` | `MetadataCache`, `BrokerLifecycleManager` |
 //! | plain data | `waiter`, `event`, `config`, `metrics` | |
 
@@ -33,6 +33,7 @@ mod env;
 mod event;
 #[cfg(test)]
 mod fixtures;
+mod fragile_writers;
 mod generations;
 mod group_lag;
 mod input;

@@ -17,9 +17,11 @@ use crate::disks::Disks;
 /// is added after the broker has begun to serve.
 const WAIT_FOR_DISKS: Duration = Duration::from_secs(2);
 const WAIT_FOR_HANDOVER: Duration = Duration::from_secs(2);
-/// How long the broker keeps serving after the handover, so that its last writes can commit under
-/// the new leaders, and clients can learn who those are. It takes no new batch meanwhile.
+/// How long the broker keeps serving after the handover, so that clients can learn who the new leaders
+/// are. It takes no new batch meanwhile.
 const LINGER: Duration = Duration::from_millis(300);
+/// It stays on until its last writes have committed, but no longer than this.
+const WAIT_FOR_COMMITS: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -52,6 +54,7 @@ impl Phase {
         state: Option<BrokerState>,
         disks: &Disks,
         has_more_to_hand_over: impl Fn() -> bool,
+        has_unanswered_writes: impl Fn() -> bool,
     ) -> Option<Self> {
         let is_handing_over = || match state {
             Some(BrokerState::Live) => true,
@@ -66,7 +69,9 @@ impl Phase {
             Self::HandingOver { until } if now >= until || !is_handing_over() => {
                 Self::Lingering { until: now + LINGER }
             }
-            Self::Lingering { until } if now >= until => {
+            Self::Lingering { until }
+                if now >= until + WAIT_FOR_COMMITS || now >= until && !has_unanswered_writes() =>
+            {
                 Self::Closing { until: now + WAIT_FOR_DISKS }
             }
             Self::Closing { until } if disks.are_closed() || now >= until => Self::Stopped,

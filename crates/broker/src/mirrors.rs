@@ -207,6 +207,7 @@ fn open_to_copies(
     let is_open = is_being_copied(view, led.partition)
         && leader.meets_min_isr()
         && !leader.is_cut_off()
+        && !leading.hosted.waits.has_overdue_batch(leading.log)
         && replicas.takes_records(leading, bytes).is_ok();
     is_open.then_some((replica_id, log))
 }

@@ -44,6 +44,7 @@ use crate::confirmation::Confirmations;
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::event::ConnectionId;
+use crate::fragile_writers::Writer;
 use crate::log_start::{StartProposals, proposing_epoch};
 use crate::metrics::CommitTimes;
 use crate::overload_detector::OverloadDetector;
@@ -55,8 +56,8 @@ use crate::view::View;
 use crate::waiter::{InDoubt, Outcome, ReplicaTask, Waiter};
 use crate::workers::Workers;
 use agenda::Agenda;
-pub use hand_overs::LONGEST_WAIT as LONGEST_HAND_OVER;
-use hand_overs::Succession;
+use hand_overs::HandOvers;
+pub use hand_overs::{Turn, WAIT_AFTER_FAULT};
 use passed_over::PassedOver;
 use reports::Reports;
 use settling::Settled;
@@ -72,7 +73,7 @@ pub struct ReplicaManager {
     /// The replicas that wait for a later step to be reconciled with the metadata.
     unreconciled: VecDeque<(PartitionId, ReplicaId)>,
     pub has_more_to_attach: bool,
-    successions: BTreeMap<ReplicaId, Succession>,
+    hand_overs: HandOvers,
     passed_over: PassedOver,
     disks: Disks,
     feeds: Feeds,
@@ -112,21 +113,26 @@ impl ReplicaManager {
         self.set_aside.len()
     }
 
-    /// Whether a leader can take a batch of this size: its disk must not hang, must have the space, and no
-    /// batch whose request has timed out may still be waiting to commit.
-    pub fn takes_records(
-        &self,
-        Leading { hosted, log, .. }: Leading,
-        bytes: usize,
-    ) -> Result<(), ErrorCode> {
-        let disk = self.disks.get(hosted.slot);
+    /// Whether a leader can take a batch of this size: its disk must not hang, and must have the space.
+    pub fn takes_records(&self, leading: Leading, bytes: usize) -> Result<(), ErrorCode> {
+        let disk = self.disks.get(leading.hosted.slot);
         if disk.is_full() || self.disks.blocks_others(disk) || !disk.draw_credit_as_leader(bytes) {
             Err(ErrorCode::KafkaStorageError)
-        } else if hosted.waits.has_overdue_batch(log) {
-            // Clients take this error to mean "not written", and retry after a pause.
-            Err(ErrorCode::NotEnoughReplicas)
         } else {
             Ok(())
+        }
+    }
+
+    /// Notes who has had the batch at `base` appended.
+    pub fn note_writer(
+        &mut self,
+        view: &View,
+        replica_id: ReplicaId,
+        writer: Writer,
+        base: Offset,
+    ) {
+        if let Some(Hosted { fragile_writers, replica, .. }) = self.replicas.edit(replica_id) {
+            fragile_writers.note(writer, (replica.log.committed(), base), view.now());
         }
     }
 
@@ -268,10 +274,7 @@ impl ReplicaManager {
     pub fn take_pull(&mut self, env: &mut Env, from: NodeId, pull: Pull) {
         if self.feeds.take_pull(env, &mut self.replicas, from, pull) {
             self.confirmations.recheck();
-            let successors = self.ended_successions();
-            if !successors.is_empty() {
-                self.take_metadata(env, successors);
-            }
+            self.go_on_after_pull(env, from);
         }
     }
 
@@ -431,6 +434,7 @@ impl ReplicaManager {
             self.reports.offline().for_each(|it| mending::ask(env, &self.replicas, it));
         }
         self.confirmations.recheck();
+        self.tick_hand_overs(env);
     }
 
     /// The other running brokers with which this one shares a partition.

@@ -28,6 +28,7 @@ pub use self::shard::{Access, PREFETCHED, Post};
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
 use crate::event::DiskSlot;
+use crate::fragile_writers::FragileWriters;
 use crate::served::Served;
 use crate::workers::{Job, Workers};
 
@@ -49,6 +50,9 @@ pub struct Hosted {
     pub waits: CommitWaits,
     /// For a replica that does not lead: when it was last assigned its role.
     pub leading_since: Instant,
+    /// A leader epoch in which it goes on with the tenure of a replica on another of this broker's disks.
+    pub inherited: Option<Box<(LeaderEpoch, Tenure)>>,
+    pub fragile_writers: FragileWriters,
     /// The replica's size on disk.
     pub bytes: u64,
     pub compacting: Compacting,
@@ -86,10 +90,22 @@ pub struct Leading<'a> {
     pub log: &'a Log,
 }
 
+/// The time for which this broker has led a partition without a break, on whichever of its disks.
+#[derive(Clone, Copy)]
+pub struct Tenure {
+    pub first_epoch: LeaderEpoch,
+    since: Instant,
+}
+
 impl Leading<'_> {
-    /// When this leader took over from another. `None` if it is the partition's first.
+    pub fn tenure(&self) -> Tenure {
+        self.hosted.tenure(self.leader)
+    }
+
+    /// When this broker took over from another leader. `None` if it is the partition's first.
     pub fn elected_at(&self) -> Option<Instant> {
-        (self.leader.epoch() > LeaderEpoch::default()).then_some(self.hosted.leading_since)
+        let Tenure { first_epoch, since } = self.tenure();
+        (first_epoch > LeaderEpoch::default()).then_some(since)
     }
 }
 
@@ -116,6 +132,8 @@ impl Hosted {
             slot,
             waits: CommitWaits::default(),
             leading_since: Instant::default(),
+            inherited: None,
+            fragile_writers: FragileWriters::default(),
             bytes,
             compacting: Compacting::default(),
             retention: None,
@@ -139,6 +157,13 @@ impl Hosted {
 
     pub fn place(&mut self, slot: DiskSlot, disk_session: Nonce) {
         (self.slot, self.disk_session) = (slot, disk_session);
+    }
+
+    /// `leader` is its own role.
+    pub fn tenure(&self, leader: &Leader) -> Tenure {
+        let inherited = self.inherited.as_deref().filter(|it| it.0 == leader.epoch());
+        inherited
+            .map_or(Tenure { first_epoch: leader.epoch(), since: self.leading_since }, |it| it.1)
     }
 
     fn touch(&mut self, touched: &mut Vec<ReplicaId>) -> &mut Self {

@@ -14,6 +14,7 @@
 //! state machine, so each can be tested with a pending image alone.
 
 mod access;
+mod anchors;
 mod balance;
 mod brokers;
 mod busiest;

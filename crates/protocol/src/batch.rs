@@ -137,6 +137,8 @@ pub struct Submitted {
     pub fingerprints: Fingerprints,
     /// The size of its records once they are decompressed.
     pub plain_bytes: u32,
+    /// Whether its header had 0 for each epoch that its producer does not know, as KafkaJS's has. Most clients write -1.
+    pub has_zeros_for_unknown: bool,
     pub body: Bytes,
 }
 

@@ -28,6 +28,7 @@ pub use laps::{Laps, LateLap, TrialLap};
 use newcomer::Newcomer;
 pub use subscription::Pending;
 use subscription::Subscription;
+pub use wind_down::TIMEOUTS_FOR_LAST_COMMIT;
 use wind_down::WindDown;
 
 #[derive(Debug)]

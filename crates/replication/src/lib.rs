@@ -25,7 +25,7 @@ pub use compaction::{CompactionStep, TombstoneRetention};
 pub use exchange::Exchange;
 pub use follower::Follower;
 use hawser_model::prefetch;
-pub use leader::{Laps, LateLap, Leader, Peer, Pending, TrialLap};
+pub use leader::{Laps, LateLap, Leader, Peer, Pending, TIMEOUTS_FOR_LAST_COMMIT, TrialLap};
 pub use log::{Elsewhere, Limits, Log, RetrySearch, is_given_up};
 pub use prefetch::prefetch;
 pub use producer_state::{

@@ -6,7 +6,7 @@
 //! metadata has never known is *set aside*: its files are left as they are, and it is taken back if
 //! the metadata comes to list it.
 //!
-//! A replica that has a role has the one in the metadata, unless it has been elected and waits to lead.
+//! A replica that has a role has the one in the metadata, unless it waits in a [hand-over](super::hand_overs).
 //! Those that are new, or whose disk has just been attached, get theirs a slice in each step, and do
 //! nothing until then.
 
@@ -38,6 +38,7 @@ impl ReplicaManager {
         self.reports.note_metadata(env);
         self.feeds.retry_parked_follows(&env.view.cluster, &mut self.replicas);
         self.confirmations.recheck();
+        self.release_held(env);
     }
 
     /// Settles the leaders that have followers on `node`. That broker's state has changed, which
@@ -144,6 +145,7 @@ impl ReplicaManager {
 
     fn delete(&mut self, env: &mut Env, replica_id: ReplicaId) {
         let Some(dropped) = self.drop_and_write_out(env, replica_id) else { return };
+        self.pass_tenure_on(env.view, &dropped);
         self.passed_over.delete(env, &mut self.disks, dropped);
     }
 
@@ -178,10 +180,11 @@ impl ReplicaManager {
         self.has_assigned_internal_topic |= topic.is_internal();
         self.internal_topics.extend(topic.is_internal().then_some(topic.id));
         if partition.leader == Some(replica_id) && self.is_rebuilding(replica_id) {
+            self.hand_overs.forget(replica_id);
             env.out.set_timer(view.now() + LEAD_AFTER, ReplicaTask::Lead(id, replica_id));
             return;
         }
-        if self.awaits_former_leader(env, (id, partition), replica_id) {
+        if self.awaits_other_leader(view, (id, partition), replica_id) {
             return;
         }
         self.reports.set_offline(env, replica_id, partition.leader.is_none());
@@ -279,7 +282,7 @@ impl ReplicaManager {
         self.reports.set_offline(env, replica_id, false);
         self.changed_partitions.push(hosted.replica.partition);
         self.backfills.forget(replica_id);
-        self.successions.remove(&replica_id);
+        self.hand_overs.forget(replica_id);
         self.tier.follow(env, replica_id, None);
         if let Some((leader, followed, _)) = hosted.replica.following() {
             let latest = env.view.cluster.partition(hosted.replica.partition).map(|now| now.epoch);

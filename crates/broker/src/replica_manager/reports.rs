@@ -219,6 +219,7 @@ impl ReplicaManager {
             bytes: hosted.bytes,
             bytes_per_second: (bytes_in as f64 / elapsed.as_secs_f64()) as u64,
             traffic,
+            has_fragile_writer: hosted.fragile_writers.are_recent(view.now()),
             backfill,
             stale_sources: self.backfills.stale_sources(replica_id),
             gaps: most_pressing_gaps(view, &hosted.replica),

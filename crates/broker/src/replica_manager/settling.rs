@@ -22,6 +22,8 @@ use hawser_storage::Ticket;
 
 use super::ReplicaManager;
 use super::chores::has_chores;
+use super::hand_overs::is_handing_over;
+use crate::commit_waits::Prospect;
 use crate::disks::Staged;
 use crate::env::Env;
 use crate::event::DiskSlot;
@@ -49,6 +51,8 @@ struct Settling<'a> {
     /// Their followers' batches are always read, by standby coordinators.
     internal_topics: &'a BTreeSet<TopicId>,
     has_ticked: bool,
+    /// Otherwise the metadata says nothing about why a leader was deposed.
+    hears_controller: bool,
 }
 
 /// What follows from settling one shard. Aligned, so that two threads write to no cache line in common.
@@ -100,6 +104,7 @@ impl ReplicaManager {
             are_followers_read: self.replicas.are_followers_read(now.instant),
             internal_topics: &self.internal_topics,
             has_ticked,
+            hears_controller: !env.controller.is_unreachable(now.instant),
         };
         let is_burst = self.replicas.visits_due() > MOST_USUAL_VISITS;
         self.replicas.settle_touched(&mut self.settled, |hosted, out| settling.settle(hosted, out));
@@ -148,7 +153,13 @@ impl Settling<'_> {
         }
         if !hosted.waits.is_empty() {
             let (disk_hangs, now) = (self.hung_disks.contains(&hosted.slot), self.now.instant);
-            hosted.waits.settle(&hosted.replica, disk_hangs, now, |waiter, result, waited| {
+            let is_planned = self.hears_controller && is_handing_over(self.view, &hosted.replica);
+            let prospect = match (disk_hangs, is_planned) {
+                (true, _) => Prospect::DiskHangs,
+                (false, true) => Prospect::HandOver(self.view.config.settings.stall_timeout),
+                (false, false) => Prospect::AsItsRole,
+            };
+            hosted.waits.settle(&hosted.replica, prospect, now, |waiter, result, waited| {
                 out.ended_waits.push((waiter, result, waited))
             });
         }

@@ -25,11 +25,12 @@ use crate::coordinators::{
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::event::{Caller, ConnectionId, Proof, RequestId};
+use crate::fragile_writers;
 use crate::late::table::{self, Action, Proven};
 use crate::late::writes::Arrival;
 use crate::late::{Late, changes};
 use crate::outbox::Outbox;
-use crate::replica_manager::ReplicaManager;
+use crate::replica_manager::{ReplicaManager, Turn};
 use crate::replicas::{Leading, Replicas};
 use crate::view::{Named, View};
 use crate::waiter::{RequestItem, Sent, Waiter};
@@ -174,8 +175,30 @@ impl Context<'_> {
         Ok(self.leading(named.partition)?.replica_id)
     }
 
-    pub fn awaits_successor(&self, partition: &Partition) -> bool {
-        self.replicas.awaits_successor(self.view, partition)
+    pub fn wait_for_successor(&self, partition: &Partition) -> Option<Duration> {
+        self.replicas.wait_for_successor(self.view, partition)
+    }
+
+    pub fn is_about_to_lead(&self, partition: &Partition) -> bool {
+        self.replicas.is_about_to_lead(self.view, partition)
+    }
+
+    pub fn must_hold(&self, named: Named) -> bool {
+        self.replicas.must_hold(self.view, named.id, named.partition)
+    }
+
+    pub fn hold(&mut self, partition: PartitionId, turn @ (_, place): Turn) {
+        let waiter = self.begin_wait(place).into();
+        self.replicas.hold(partition, turn, waiter);
+    }
+
+    pub fn note_writer(
+        &mut self,
+        replica_id: ReplicaId,
+        writer: fragile_writers::Writer,
+        base: Offset,
+    ) {
+        self.replicas.note_writer(self.view, replica_id, writer, base);
     }
 
     pub fn takes_records(&self, leading: Leading, bytes: usize) -> Result<(), ErrorCode> {

@@ -7,15 +7,17 @@
 //! Each batch goes through these steps by itself, and its [`Stage`] says what it waits for.
 //!
 //! 1. [`Origin::of`] seals it for its user.
-//! 2. [`Producers::admit`] checks the user's rights, and whether the batch may be late.
+//! 2. [`Producers::admit`] checks the user's rights. For some clients the rest waits for the request's other batches, in [`wholes`].
 //! 3. A transaction's batch has its partition added to the transaction, in [`transactional`].
-//! 4. [`Producers::write`] appends it or finds its original, as [`decision`] says.
+//! 4. [`Producers::write`] appends it or finds its original, as [`decision`] says. Before this step and the last,
+//!    it is held if this broker is just about to lead its partition.
 //! 5. Once no batch waits, [`response`] builds the answer.
 
 mod decision;
 mod denials;
 mod newcomers;
 mod origin;
+mod overdue;
 mod overtakers;
 mod ownership;
 mod refusals;
@@ -25,6 +27,7 @@ mod retries;
 mod searches;
 mod state;
 mod transactional;
+mod wholes;
 mod writing;
 
 use std::time::Duration;
@@ -39,6 +42,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_replication::RetrySearch;
 use hawser_storage::Priority;
 
+use self::decision::is_uncommitted;
 use self::origin::{Origin, Sender};
 use self::refusals::Refusals;
 use self::response::await_successor;
@@ -51,7 +55,6 @@ use crate::disks::Query;
 use crate::event::ConnectionId;
 use crate::late::writes::Arrival;
 use crate::metrics::Counters;
-use crate::replica_manager::LONGEST_HAND_OVER;
 use crate::waiter::Outcome;
 
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
@@ -62,6 +65,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Producers {
     refusals: Refusals,
     counters: Counters,
+    last_serial: u64,
 }
 
 /// A Produce request that has not been answered yet.
@@ -73,17 +77,33 @@ pub struct Produce {
     arrival: Option<Box<Arrival>>,
     acks: i16,
     version: i16,
-    is_transactional: bool,
-    timeout: Duration,
-    /// Searches of the log are given up once `timeout` has passed since then.
-    asked_at: Instant,
+    terms: Terms,
+    /// Whether it is taken [whole](wholes) or not at all.
+    is_whole: bool,
     batches: Parts<(Origin, Stage)>,
     /// Its connection is closed in place of a response.
     hangs_up: bool,
 }
 
+/// What a request says about how each of its batches is to be written.
+#[derive(Debug)]
+struct Terms {
+    transactional_id: Option<StrBytes>,
+    /// Whether its user may use every transactional id.
+    is_trusted: bool,
+    timeout: Duration,
+    /// Searches of the log are given up once `timeout` has passed since then.
+    asked_at: Instant,
+}
+
 #[derive(Debug)]
 enum Stage {
+    /// Is admitted, and waits for what becomes of the request's other batches.
+    Deferred(Submitted),
+    /// Is not appended, since another batch of the request is refused.
+    LeftOut,
+    /// Waits for this broker to lead its partition, which it is about to.
+    Held(Submitted),
     /// Waits for the partition to be added to the producer's transaction.
     Joining(Submitted),
     /// Waits for the leader to be confirmed, in order to return this final error. It comes with the
@@ -101,6 +121,7 @@ enum Stage {
         base: Offset,
         log_append_time: Option<Timestamp>,
         is_retry: bool,
+        bytes: u32,
     },
     /// Is a retry of a committed batch, and waits for the disk to tell whether that has an append time.
     Dating(Written),
@@ -129,64 +150,89 @@ impl Producers {
         request: produce::Request,
     ) -> Progress<Produce> {
         let produce::Request { acks, timeout, partitions, transactional_id } = request;
-        let (timeout, transactional_id) = (timeout.max(MIN_TIMEOUT), transactional_id.as_ref());
-        let sender =
-            Sender { source, profile, listener, user, rights, version, acks, transactional_id };
+        let (is_trusted, asked_at) = (rights.are_unlimited(), cx.view.now());
+        let terms =
+            Terms { transactional_id, is_trusted, timeout: timeout.max(MIN_TIMEOUT), asked_at };
+        self.last_serial += 1;
+        let (serial, transactional_id) = (self.last_serial, terms.transactional_id.as_ref());
+        let sender = Sender {
+            source,
+            profile,
+            listener,
+            user,
+            rights,
+            version,
+            acks,
+            serial,
+            transactional_id,
+        };
+        let is_whole = profile.may_repeat_whole_requests
+            && (partitions.len() > 1 && acks != 0)
+            && partitions.iter().flat_map(|it| &it.batch).any(|it| it.has_zeros_for_unknown);
 
         let mut batches = Parts::with_capacity(partitions.len());
         for (place, partition) in partitions.into_iter().enumerate() {
             let (origin, batch) = Origin::of(&cx.view.cluster, &sender, partition);
-            let admitted = self.admit(cx, place, (&sender, &origin), batch, timeout);
-            let mut stage = admitted.unwrap_or_else(|code| self.refuse(cx, &origin, code));
-            await_successor(cx, place, (&origin, cx.view.now()), &mut stage);
+            let next = match self.admit(cx, (&sender, &origin), batch) {
+                Ok(batch) if is_whole => Ok(Stage::Deferred(batch)),
+                Ok(batch) => self.begin(cx, place, &origin, batch, &terms),
+                Err(refusal) => Ok(self.fail(refusal)),
+            };
+            let mut stage = next.unwrap_or_else(|code| self.refuse(cx, &origin, code));
+            await_successor(cx, place, (&origin, &terms), &mut stage);
             batches.push((origin, stage));
         }
 
-        let request = Produce {
+        let arrival = transactional::arrival(cx, &sender);
+        let mut request = Produce {
             source,
             profile,
-            arrival: transactional::arrival(cx, &sender),
+            arrival,
             acks,
             version,
-            is_transactional: transactional_id.is_some(),
-            timeout,
-            asked_at: cx.view.now(),
+            terms,
+            is_whole,
             batches,
             hangs_up: false,
         };
+        if is_whole {
+            self.take_whole(cx, &mut request);
+        }
         cx.complete(request, Produce::into_response)
     }
 
-    /// Takes a batch as far as it gets without a wait. `place` is its position in the request.
+    /// Fails if the batch may not be written, whatever its partition's state.
     fn admit(
         &mut self,
-        cx: &mut Context,
-        place: usize,
+        cx: &Context,
         (sender, origin): (&Sender, &Origin),
         batch: Result<Submitted, Refusal>,
-        timeout: Duration,
-    ) -> Result<Stage, ErrorCode> {
+    ) -> Result<Submitted, Refusal> {
         if let Err(code) = authorize(cx, sender.rights, sender.transactional_id, origin) {
             let header = batch.map_or_else(|it| it.unread.map(|it| *it), |it| Some(it.contents));
             if let Some(header) = header {
                 denials::note(cx, &mut self.refusals, origin, sender.user, &header);
             }
-            return Ok(self.fail(code.into()));
+            return Err(code.into());
         }
         if !(-1..=1).contains(&sender.acks) {
-            return Err(ErrorCode::InvalidRequiredAcks);
+            return Err(ErrorCode::InvalidRequiredAcks.into());
         }
-        let batch = match batch {
-            Ok(batch) => batch,
-            Err(refusal) => return Ok(self.fail(refusal)),
-        };
-        let writer = match batch.contents.kind {
-            Kind::Plain => None,
-            _ => Some(transactional::writer(sender, origin)?),
-        };
-        match writer {
-            Some(writer) => transactional::join(cx, place, origin, batch, writer),
-            None => self.write(cx, place, origin, batch, None, timeout),
+        batch
+    }
+
+    /// Takes an admitted batch as far as it gets without a wait. `place` is its position in the request.
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        place: usize,
+        origin: &Origin,
+        batch: Submitted,
+        terms: &Terms,
+    ) -> Result<Stage, ErrorCode> {
+        match batch.contents.kind {
+            Kind::Plain => self.write(cx, place, origin, batch, None, terms.timeout),
+            _ => transactional::join(cx, place, origin, batch, terms),
         }
     }
 
@@ -202,13 +248,23 @@ impl Producers {
         let stage = std::mem::replace(&mut request.batches[place].1, unset);
         let origin = &request.batches[place].0;
         let next = match (stage, outcome) {
+            (Stage::Held(batch), Outcome::Due) => {
+                self.begin(cx, place, origin, batch, &request.terms)
+            }
+            // The coordinator's word holds only for an append at once, so it is asked again afterwards.
+            (Stage::Joining(batch), Outcome::Admitted(_))
+                if let Ok(named) = cx.view.find(&origin.topic, origin.index)
+                    && cx.must_hold(named) =>
+            {
+                Ok(writing::hold(cx, place, (origin, named.id), batch))
+            }
             (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
                 .map_err(|code| transactional::fit_for_producer(code, request.version))
                 .and_then(|serial| self.write_unless_late(cx, &request, place, batch, serial)),
             (Stage::Paging(batch), Outcome::Due)
-                if cx.view.now() <= request.asked_at + request.timeout =>
+                if cx.view.now() <= request.terms.asked_at + request.terms.timeout =>
             {
-                self.write(cx, place, origin, batch, None, request.timeout)
+                self.write(cx, place, origin, batch, None, request.terms.timeout)
             }
             (Stage::Paging(_), Outcome::Due) => Err(ErrorCode::NotLeaderOrFollower),
             (
@@ -219,8 +275,8 @@ impl Producers {
                 if let Outcome::ReadHeaders(read) = outcome {
                     search.take(read.headers.iter(), read.end);
                 }
-                if cx.view.now() <= request.asked_at + request.timeout {
-                    self.write(cx, place, origin, batch, Some(search), request.timeout)
+                if cx.view.now() <= request.terms.asked_at + request.terms.timeout {
+                    self.write(cx, place, origin, batch, Some(search), request.terms.timeout)
                 } else {
                     if let Ok(named) = cx.view.find(&origin.topic, origin.index) {
                         self.refusals.unfinished_searches.keep(named, search);
@@ -231,7 +287,7 @@ impl Producers {
             (Stage::Identifying(batch, partition), outcome) => {
                 let read = if let Outcome::Read(it) = outcome { it.batches } else { Vec::new() };
                 self.refusals.overtakers.take_read(partition, origin, &read);
-                self.write(cx, place, origin, batch, None, request.timeout)
+                self.write(cx, place, origin, batch, None, request.terms.timeout)
             }
             (Stage::Searching(..), Outcome::ReadFailed(_)) => Err(ErrorCode::RequestTimedOut),
             (Stage::Rejecting(code, freed_in), Outcome::Confirmed(true)) => {
@@ -246,7 +302,7 @@ impl Producers {
                 Err(ErrorCode::NotLeaderOrFollower)
             }
             (
-                Stage::Committing { replica_id, base, log_append_time, is_retry },
+                Stage::Committing { replica_id, base, log_append_time, is_retry, .. },
                 Outcome::Committed(Ok(())),
             ) => {
                 // A former leader may know of a log start offset that the current leader does not
@@ -270,7 +326,14 @@ impl Producers {
                 Ok(Stage::Done(Ok(written)))
             }
             (Stage::Dating(written), Outcome::ReadFailed(_)) => Ok(Stage::Done(Ok(written))),
-            (Stage::Committing { replica_id, is_retry, .. }, Outcome::Committed(Err(doubt))) => {
+            (
+                Stage::Committing { replica_id, base, is_retry, bytes, .. },
+                Outcome::Committed(Err(doubt)),
+            ) => {
+                if !is_retry {
+                    let writer = (replica_id, origin.connection);
+                    self.refusals.overdue.note(writer, (base, bytes), |it| is_uncommitted(cx, it));
+                }
                 // Neither code for "in doubt" makes Java or librdkafka refresh its metadata, so it
                 // would retry for minutes at a leader that has been replaced without knowing it.
                 let is_old = cx.view.now() - request.source.opened_at >= super::OLD_CONNECTION_AGE;
@@ -283,10 +346,11 @@ impl Producers {
             (_, other) => unreachable!("the batch from {origin:?} does not wait for {other:?}"),
         };
         let mut stage = next.unwrap_or_else(|code| self.refuse(cx, origin, code));
-        if cx.view.now() < request.asked_at + LONGEST_HAND_OVER {
-            await_successor(cx, place, (origin, request.asked_at), &mut stage);
-        }
+        await_successor(cx, place, (origin, &request.terms), &mut stage);
         request.batches[place].1 = stage;
+        if request.is_whole {
+            self.take_whole(cx, &mut request);
+        }
         cx.complete(request, Produce::into_response)
     }
 }

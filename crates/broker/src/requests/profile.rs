@@ -74,6 +74,9 @@ pub struct Profile {
     /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
     /// while its producer is read from the archive, and is not refused for a re-created topic.
     pub writes_one_at_a_time: bool,
+    /// If its batches [look like KafkaJS's](hawser_protocol::batch::Submitted::has_zeros_for_unknown) too, a Produce request
+    /// is taken whole or not at all, since one partition's error makes it take back or repeat them all.
+    pub may_repeat_whole_requests: bool,
     /// Once KafkaJS has been sent to a follower, it asks no other broker for five minutes, even if
     /// that one has died.
     pub ignores_rack: bool,
@@ -118,6 +121,7 @@ impl Software {
                 Profile {
                     closes_at_abort: is_like_kafkajs,
                     writes_one_at_a_time: is_like_kafkajs,
+                    may_repeat_whole_requests: is_like_kafkajs,
                     ignores_rack: is_like_kafkajs,
                     fails_doubtful_writes: is_like_kafkajs,
                     counts_offset_commits: (key, version) == (ApiKey::TxnOffsetCommit, 2),

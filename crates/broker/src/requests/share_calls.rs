@@ -17,15 +17,16 @@ use super::purgatory::Waiting;
 use super::shares::{Answer, Call};
 use crate::coordinators::coordinating_partition;
 use crate::event::{ConnectionId, RequestId};
+use crate::view::Standing;
 use crate::waiter::{Outcome, ShareTask, Waiter};
 
 /// Stock clients wait far longer for the response.
 const WAIT_FOR_LOAD: Duration = Duration::from_secs(5);
 const RECHECK_AFTER: Duration = Duration::from_millis(10);
 
-/// Whether a reset or a deletion of offsets is to wait for its coordinator. If so, a timer unparks its connection.
+/// Whether a reset, a deletion or a transaction's commit of offsets is to wait for its coordinator. If so, a timer unparks its connection.
 ///
-/// franz-go repeats neither after an error. A new cluster names a coordinator as soon as the internal topic is
+/// franz-go does not repeat the first two after an error, nor KafkaJS the last. A new cluster names a coordinator as soon as the internal topic is
 /// created, when that broker may still be loading it, or have yet to hear of it.
 pub fn awaits_load(
     cx: &mut Context,
@@ -37,6 +38,7 @@ pub fn awaits_load(
     let (operation, group) = match request {
         RequestBody::AlterShareGroupOffsets(it) => (Read, &it.group_id),
         RequestBody::DeleteShareGroupOffsets(it) => (Delete, &it.group_id),
+        RequestBody::TxnOffsetCommit(it) => (Read, &it.group_id),
         _ => return false,
     };
     let (view, now) = (cx.view, cx.view.now());
@@ -45,6 +47,7 @@ pub fn awaits_load(
     let waits = now < until
         && rights.allows(operation, Resource::Group(group))
         && log.is_none_or(|it| view.leader_of(it) == Some(view.config.id))
+        && view.standing == Standing::InTouch
         && cx.groups_with(group).is_none();
     if waits {
         deadlines.insert(connection, until);

@@ -129,6 +129,7 @@ impl Rig {
                     replica_id,
                     bytes,
                     bytes_per_second,
+                    has_fragile_writer: false,
                     traffic: Traffic {
                         batches: bytes_in / 2000,
                         bytes_in,

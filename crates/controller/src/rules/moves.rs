@@ -94,11 +94,14 @@ fn take_target(partition: &mut Partition, environment: &impl Environment) {
     let staying = target(partition);
     let moving = partition.moving.take().expect("it is moving");
     if partition.leader.is_some_and(|leader| !moving.target.contains(&leader)) {
+        let broker = partition.leading_replica().map(|it| it.node);
         let successors = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
         let successor = successors.min_by_key(|it| {
             let is_free_choice =
                 !matches!(moving.reason, MoveReason::Requested | MoveReason::Balance);
-            (environment.lacks_token_keys(it), is_free_choice.then(|| environment.leader_count(it)))
+            // Clients notice no successor on the same broker.
+            let harm = (environment.lacks_token_keys(it), Some(it.node) != broker);
+            (harm, is_free_choice.then(|| environment.leader_count(it)))
         });
         set_leader(partition, Some(successor.expect("enough of the target is in sync").id));
     }

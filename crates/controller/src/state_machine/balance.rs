@@ -158,7 +158,12 @@ impl Balancer {
         work.changes.retain(|change| {
             let has_room =
                 mover.started.len() < MOVES_PER_PASS && (is_asked || traffic < TRAFFIC_PER_PASS);
-            let outcome = if has_room { change.start(mover) } else { Err(Obstacle::Busy) };
+            let anchor = self.meters.anchors.of(mover.pending.cluster(), change.id);
+            let outcome = match has_room {
+                _ if anchor > change.anchor => Err(Obstacle::Nowhere),
+                true => change.start(mover),
+                false => Err(Obstacle::Busy),
+            };
             self.started.extend(outcome.is_ok().then_some(change.id));
             traffic += if outcome.is_ok() { change.weight } else { 0.0 };
             work.has_started_any |= outcome.is_ok();

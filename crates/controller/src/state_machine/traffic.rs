@@ -16,6 +16,8 @@ use hawser_model::metadata::Cluster;
 use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::control::{ReplicaReport, Traffic};
 
+use super::anchors::Anchors;
+
 const WINDOW: Duration = Duration::from_secs(20);
 /// So many finished windows are kept. A minute's burst touches fewer than half of them.
 const WINDOWS: usize = 9;
@@ -38,6 +40,7 @@ pub struct Meters {
     meters: BTreeMap<PartitionId, Meter>,
     /// The highest lasting rates of this era, and of the one before.
     peaks: [BTreeMap<PartitionId, Peak>; 2],
+    pub anchors: Anchors,
 }
 
 struct Meter {
@@ -56,7 +59,8 @@ pub struct Peak {
 
 impl Meters {
     pub fn new(now: Instant) -> Self {
-        Self { began: now, now, meters: BTreeMap::new(), peaks: Default::default() }
+        let (meters, peaks, anchors) = Default::default();
+        Self { began: now, now, meters, peaks, anchors }
     }
 
     pub fn advance(&mut self, now: Instant) {
@@ -65,6 +69,7 @@ impl Meters {
         let current = self.number_of(WINDOW);
         if current != window {
             self.meters.retain(|_, meter| meter.latest + WINDOWS >= current);
+            self.anchors.forget_silent_writers(now);
         }
         if self.number_of(PEAK_ERA) != era {
             self.peaks[1] = std::mem::take(&mut self.peaks[0]);
@@ -73,6 +78,8 @@ impl Meters {
 
     /// During an upgrade only some brokers report traffic, and the others would look idle.
     pub fn take_reports(&mut self, cluster: &Cluster, reports: &[ReplicaReport]) {
+        let fragile = reports.iter().filter(|it| it.has_fragile_writer);
+        fragile.for_each(|it| self.anchors.note_fragile_writer(it.partition, self.now));
         if cluster.feature_level() >= Traffic::LEVEL {
             reports.iter().for_each(|it| self.add(it.partition, it.traffic));
         }
@@ -95,7 +102,7 @@ impl Meters {
     }
 
     pub fn is_quiet(&self) -> bool {
-        self.meters.is_empty()
+        self.meters.is_empty() && !self.anchors.has_writers()
     }
 
     /// The traffic in a second, on average over about the last minute.

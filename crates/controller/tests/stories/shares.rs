@@ -141,3 +141,26 @@ fn a_failover_passes_over_it_although_it_leads_least() {
     assert_eq!(fleet.world.leaders_on(peer), 0);
     assert!(fleet.world.leaders_on(B) <= led + 1);
 }
+
+#[test]
+fn overload_that_all_share_moves_nothing_even_if_one_holds_writes_far_longer() {
+    let mut fleet = Fleet::new(6, Settings::default());
+    let elections = fleet.elections();
+    for (id, broker) in &mut fleet.world.brokers {
+        broker.writes_held_for = millis(if *id == B { 3400 } else { 800 });
+    }
+    fleet.world.run_for(seconds(30));
+    assert_eq!(fleet.elections(), elections);
+}
+
+#[test]
+fn a_starved_broker_keeps_the_leaders_that_have_fragile_writers() {
+    let mut fleet = Fleet::new(6, Settings::default());
+    let led = fleet.backlogs.keys().copied().filter(|&it| fleet.world.leader(it) == Some(B));
+    fleet.world.fragile = led.step_by(3).collect();
+    fleet.starve(B, 0.4);
+    fleet.run_for(seconds(30));
+
+    assert!(fleet.world.leaders_on(B) <= LEADERS / 2);
+    assert!(fleet.world.fragile.iter().all(|&it| fleet.world.partition(it).epoch.get() == 0));
+}

@@ -111,6 +111,7 @@ impl Builder {
             objection: None,
             fingerprints: summary.fingerprints,
             plain_bytes: self.records.len() as u32,
+            has_zeros_for_unknown: false,
             body,
         }
     }

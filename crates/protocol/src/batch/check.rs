@@ -34,7 +34,7 @@ impl Submitted {
         allowance: &mut Allowance,
         key: Option<&FingerprintKey>,
     ) -> Result<Self, Invalid> {
-        let (_, _, body_bytes) = layout::read_prefix(&bytes)?.ok_or(Invalid::NotOneBatch)?;
+        let (_, epoch, body_bytes) = layout::read_prefix(&bytes)?.ok_or(Invalid::NotOneBatch)?;
         let (fields, records) = Fields::verify(&bytes[PREFIX_BYTES..][..body_bytes])?;
         if bytes.len() != PREFIX_BYTES + body_bytes {
             return Err(Invalid::NotOneBatch);
@@ -62,6 +62,7 @@ impl Submitted {
             objection: None,
             fingerprints,
             plain_bytes: plain_bytes as u32,
+            has_zeros_for_unknown: epoch == 0 && fields.producer_epoch >= 0,
             body,
         })
     }

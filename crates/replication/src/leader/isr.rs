@@ -46,7 +46,7 @@ impl Leader {
     ) -> Option<&Proposal> {
         self.measure(log, cluster, timeout, now);
         if self.proposal.is_some() || self.deposed {
-            self.winds_down(false, log, now);
+            self.winds_down(false, log, timeout, now);
             return None;
         }
         let lags = |limit| self.peers.iter().any(|it| it.is_in_sync() && !it.stays(limit, now));
@@ -74,7 +74,7 @@ impl Leader {
             && self.have_all_answered()
             && self.keeps_a_complete_replica(log)
             && self.confirmed.unproven_holders().all(|it| self.lacks_only_space(it, log, cluster));
-        let ends_move = self.winds_down(ends_move, log, now);
+        let ends_move = self.winds_down(ends_move, log, timeout, now);
         let join: Vec<_> = self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect();
         let (keep, join) = if self.leader_is_likely_at_fault(timeout, now)
             || (stands_in || log.has_missing_page()) && self.can_hand_over()

@@ -6,6 +6,7 @@ mod beside_kafka;
 mod blackouts;
 mod connect;
 mod franz_suite;
+mod hand_overs;
 mod internal_topics;
 mod last_replica;
 mod lost_lease;

@@ -1,10 +1,15 @@
 //! A leadership changes hands as planned. No write is left in doubt, and no producer has to back off. See
 //! `journal/bugs/returned-broker-stalls-writes.md`.
 
+mod fragile;
+mod seeded;
+
 use hawser_protocol::kafka::messages::ProduceRequest;
 use hawser_protocol::peer::admin::{Place, Request};
+use hawser_protocol::peer::transaction::Protocol;
 
 use crate::stage::*;
+use crate::transactions::truck;
 
 /// [`A`] is back in the ISR, and another broker still leads in its place.
 fn after_a_return() -> (Sim, PartitionId, Sender, NodeId) {
@@ -75,18 +80,64 @@ fn a_leader_that_hears_of_its_successor_from_a_follower_refuses_only_once_it_can
 }
 
 #[test]
-fn neither_leader_waits_long_for_the_other() {
+fn neither_leader_waits_longer_than_a_stall_timeout_for_the_other() {
+    let longest = Setup::default().broker.stall_timeout + millis(60);
     let (mut sim, scans, mut truck, former) = after_a_return();
     elect(&mut sim, scans, former, &[A]);
     let pending = sim.send(former, &truck.pack("refused"));
-    sim.run_for(millis(120));
+    sim.run_for(longest);
     assert!(pending.is_answered());
 
     let (mut sim, scans, mut truck, _) = after_a_return();
     elect(&mut sim, scans, A, &[B, C]);
-    sim.run_for(millis(120));
     sim.send(A, &truck.pack("taken"));
-    sim.run_until(|sim| sim.on_disk(scans, A) == 2);
+    sim.run_for(longest);
+    assert_eq!(sim.on_disk(scans, A), 2);
+}
+
+#[test]
+fn a_successor_leads_at_once_if_the_former_leader_dies() {
+    let (mut sim, scans, mut truck, former) = after_a_return();
+    elect(&mut sim, scans, A, &[former]);
+    let pending = sim.send(A, &truck.pack("held"));
+    sim.run_for(millis(20));
+
+    sim.kill(former, Crash);
+    sim.run_for(millis(200));
+
+    assert!(pending.is_answered());
+    assert_eq!(sim.receipt(&pending), Ok(1));
+}
+
+#[test]
+fn a_leader_that_hears_late_of_its_successor_leaves_no_write_in_doubt_and_nobody_overtakes() {
+    let (mut sim, scans, mut truck, former) = after_a_return();
+    let delay = elect(&mut sim, scans, A, &[B, C]);
+    let early = sim.send(A, &Parcel::plain(scans, "knows the successor"));
+    sim.run_for(millis(400));
+    let last = sim.send(former, &truck.pack("last"));
+    sim.run_until(|sim| sim.on_disk(scans, former) == 2);
+
+    sim.clear(delay);
+
+    assert_eq!([last, early].map(|it| sim.receipt(&it)), [Ok(1), Ok(2)]);
+    sim.audit();
+}
+
+#[test]
+fn a_former_leader_first_sends_its_successor_all_that_it_has_appended() {
+    let (mut sim, scans, _, former) = after_a_return();
+    let unheard = sim.hold(move |it| (it.from, it.to) == (A, former) && is_pull(it));
+    // More than a follower may be sent before it answers.
+    let parcel = |number| Parcel::plain(scans, &format!("{number}{}", ".".repeat(900_000)));
+    let writes = Vec::from_iter((0..24).map(|it| sim.send(former, &parcel(it))));
+    sim.run_until(|sim| sim.on_disk(scans, former) == 25);
+    assert!(sim.on_disk(scans, A) < 25);
+    elect(&mut sim, scans, former, &[]);
+
+    sim.clear(unheard);
+
+    assert!(writes.iter().all(|it| sim.receipt(it).is_ok()));
 }
 
 /// Writes to [`A`] in every millisecond, without idempotence, until well after its replica has ceased to
@@ -115,10 +166,11 @@ fn order(sim: &mut Sim, operation: Operation) {
     sim.ask(B, Request::Operate { operations: vec![operation], dry_run: false });
 }
 
-fn move_to_other_disk(sim: &mut Sim, partition: PartitionId) {
-    let old = sim.replica_on(partition, A).unwrap().disk;
-    let disk = *sim.cluster().broker(A).unwrap().disks.keys().find(|it| **it != old).unwrap();
-    order(sim, Operation::MoveToDisk { partition, to: Place { broker: A, disk } });
+pub fn move_to_other_disk(sim: &mut Sim, partition: PartitionId) {
+    let broker = sim.leader(partition).unwrap();
+    let old = sim.replica_on(partition, broker).unwrap().disk;
+    let disk = *sim.cluster().broker(broker).unwrap().disks.keys().find(|it| **it != old).unwrap();
+    order(sim, Operation::MoveToDisk { partition, to: Place { broker, disk } });
 }
 
 #[test]
@@ -182,23 +234,53 @@ fn what_a_stopping_leader_appends_before_it_hears_of_its_successor_is_acknowledg
 fn propose_end_of_move(sim: &mut Sim, scans: PartitionId) -> ObstacleId {
     move_to_other_disk(sim, scans);
     sim.run_until(|sim| sim.partition(scans).is_ready_to_shrink());
-    let delay = sim.hold(|it| it.from == A && matches!(it.message, Some(Message::ToController(_))));
+    let leader = sim.leader(scans);
+    let delay = sim.hold(move |it| {
+        Some(it.from) == leader && matches!(it.message, Some(Message::ToController(_)))
+    });
     sim.run_for(millis(30));
     delay
 }
 
 #[test]
-fn a_producer_is_told_of_a_successor_on_the_same_broker() {
+fn writes_that_meet_a_move_between_disks_are_held_and_then_appended_in_order() {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
     let delay = propose_end_of_move(&mut sim, scans);
-    let pending = sim.send(A, &truck.pack("sent on"));
+    let held = ["first", "second", "third"].map(|value| {
+        sim.run_for(millis(100));
+        sim.send(A, &truck.pack(value))
+    });
     sim.run_for(millis(10));
+    assert!(!held.iter().any(Pending::is_answered));
 
     sim.clear(delay);
 
-    let response = sim.finish::<ProduceRequest>(&pending).unwrap();
-    let named = &response.responses[0].partition_responses[0].current_leader;
-    assert_eq!((named.leader_id.0.cast_unsigned(), named.leader_epoch), (A.get(), 1));
+    assert_eq!(held.map(|it| sim.receipt(&it)), [Ok(0), Ok(1), Ok(2)]);
+    assert_eq!((sim.leader(scans), sim.partition(scans).epoch.get()), (Some(A), 1));
+    sim.audit();
+}
+
+#[test]
+fn a_move_between_disks_costs_a_transaction_after_an_abort_nothing() {
+    use hawser_protocol::batch::Outcome::{Abort, Commit};
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let leader = sim.leader(truck.scans).unwrap();
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "aborted").unwrap();
+    truck.end(&mut sim, Abort).unwrap();
+    sim.run_for(millis(100));
+    let kept = sim.open(leader);
+    truck.begin(&mut sim);
+    let delay = propose_end_of_move(&mut sim, truck.scans);
+    let request = truck.write_request(&sim, "held");
+    let pending = sim.begin_on(&kept, &request, 7);
+    sim.run_for(millis(200));
+
+    sim.clear(delay);
+
+    assert_eq!(sim.receipt(&pending), Ok(2));
+    truck.end(&mut sim, Commit).unwrap();
+    sim.audit();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! KafkaJS can lose and double records when it retries a `send`, so a sound broker does not make it.
 
 mod moves;
+mod wholes;
 
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::PartitionEpoch;
+use hawser_sim::clients::requests;
 
 use crate::stage::*;
 
@@ -123,14 +124,36 @@ fn a_backlog_does_not_excuse_a_follower_that_gets_no_feed() {
 }
 
 #[test]
-fn a_partition_takes_no_more_while_a_write_that_timed_out_is_still_waiting() {
+fn a_write_that_has_timed_out_holds_up_no_other_producer() {
     let (mut sim, scans, mut truck) = three_replicas();
     let disks = [A, B, C].map(|node| sim.disk_holding(scans, node));
     disks.into_iter().for_each(|disk| sim.drive(disk).pace = Pace::Hung);
-    let (first, second) = (truck.pack("first"), truck.pack("second"));
+    let first = truck.pack("first");
     assert_eq!(sim.write_at(A, &first), Err(ErrorCode::RequestTimedOut));
-    assert_eq!(sim.write_at(A, &second), Err(ErrorCode::NotEnoughReplicas));
+    let second = sim.send(A, &Parcel::plain(scans, "second"));
+    sim.run_for(millis(100));
 
     disks.into_iter().for_each(|disk| sim.drive(disk).pace = Pace::Normal);
-    assert_eq!([first, second].map(|parcel| sim.write(&parcel)), [0, 1]);
+    assert_eq!((sim.receipt(&second), sim.write(&first)), (Ok(1), 0));
+}
+
+#[test]
+fn a_producer_is_refused_while_too_many_of_its_bytes_that_timed_out_are_still_waiting() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B, C], &[("max.message.bytes", "4000000")]);
+    let disks = [A, B, C].map(|node| sim.disk_holding(scans, node));
+    disks.into_iter().for_each(|disk| sim.drive(disk).pace = Pace::Hung);
+    let hasty = sim.open(A);
+    let answers = Vec::from_iter((0..12).map(|number| {
+        let batch = Parcel::plain(scans, &format!("{number}{}", ".".repeat(3 << 20))).batch;
+        let request = requests::produce(&[(&sim.target(scans), &batch)], seconds(1));
+        let pending = sim.begin_on(&hasty, &request, 9);
+        sim.receipt(&pending)
+    }));
+    assert_eq!(answers[..11], [Err(ErrorCode::RequestTimedOut); 11]);
+    assert_eq!(answers[11], Err(ErrorCode::KafkaStorageError));
+
+    let other = sim.send(A, &Parcel::plain(scans, "another's"));
+    sim.run_for(millis(100));
+    assert!(!other.is_answered());
 }

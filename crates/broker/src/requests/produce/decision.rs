@@ -7,13 +7,13 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
-use hawser_model::{Instant, ProducerId, ReplicaId, Sequence};
+use hawser_model::{Instant, Offset, ProducerId, ReplicaId, Sequence};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
 use super::origin::Origin;
-use super::ownership::rename;
+use super::ownership::{Aliases, rename};
 use super::refusals::Refusals;
 use super::retries::{Found, look_up};
 use super::state::{Attempt, Decision, Event, Facts, Missing};
@@ -37,7 +37,7 @@ pub fn decide(
     let Some((stamp, attempt)) = origin.stamp.zip(origin.attempt.as_ref()) else {
         named.check_batch(batch)?;
         let leading = cx.leading(named.partition)?;
-        return check_writable(cx, leading, batch)
+        return check_writable(cx, refusals, (leading, origin), batch.size())
             .map(|()| (leading.replica_id, Continue(Decision::Append)));
     };
     let leading @ Leading { replica_id, log, .. } = cx.leading(named.partition)?;
@@ -98,7 +98,9 @@ pub fn decide(
             && !log.may_know(stamp.id),
         missing: Missing::Unexplained,
         inherited: None,
-        obstacle: check_writable(cx, leading, batch).err().map(Decision::Refuse),
+        obstacle: check_writable(cx, refusals, (leading, origin), batch.size())
+            .err()
+            .map(Decision::Refuse),
         forbidden: named.check_batch(batch).err(),
         bypasses_transaction: batch.contents.kind == Kind::Plain && log.in_transaction(stamp.id),
     };
@@ -120,15 +122,51 @@ pub fn decide(
     Ok((replica_id, Continue(refusals.step(named.id, (stamp, attempt), &Event::Arrived(facts)))))
 }
 
-/// Fails unless the leader can take new records.
-fn check_writable(cx: &Context, leading: Leading, batch: &Submitted) -> Result<(), ErrorCode> {
+/// Whether [`decide`] is sure to append the batch. It decides nothing itself.
+pub fn would_append(
+    cx: &Context,
+    refusals: &mut Refusals,
+    named: Named,
+    (batch, origin): (&Submitted, &Origin),
+) -> bool {
+    let Ok(leading @ Leading { log, .. }) = cx.leading(named.partition) else { return false };
+    let is_due = |refusals: &Refusals,
+                  ((stamp, attempt), aliases): ((Stamp, &Attempt), Aliases)| {
+        let is_in_doubt = may_have_lost_state(cx, aliases.sent, named);
+        match aliases.judge((&cx.view.cluster, log), (batch, stamp), is_in_doubt).0 {
+            Finding::Judged(Verdict::Next) => true,
+            _ => log.has_passed(stamp) && refusals.is_reused_by(named.id, (stamp, attempt)),
+        }
+    };
+    let sequence = origin.stamp.zip(origin.attempt.as_ref()).zip(origin.aliases);
+    named.check_open_to_clients().and(named.check_batch(batch)).is_ok()
+        && check_writable(cx, refusals, (leading, origin), 0).is_ok()
+        && sequence.is_none_or(|it| is_due(refusals, it))
+}
+
+/// Fails unless the leader can take so many bytes of new records.
+fn check_writable(
+    cx: &Context,
+    refusals: &mut Refusals,
+    (leading, origin): (Leading, &Origin),
+    bytes: usize,
+) -> Result<(), ErrorCode> {
+    let writer = (leading.replica_id, origin.connection);
     if leading.leader.is_cut_off() || leading.leader.is_winding_down() || cx.view.is_leaving {
         Err(ErrorCode::NotLeaderOrFollower)
     } else if !leading.leader.meets_min_isr() {
         Err(ErrorCode::NotEnoughReplicas)
+    } else if refusals.overdue.turns_away(writer, cx.view.now(), |it| is_uncommitted(cx, it)) {
+        Err(ErrorCode::KafkaStorageError)
     } else {
-        cx.takes_records(leading, batch.size())
+        cx.takes_records(leading, bytes)
     }
+}
+
+/// Whether a leader still has the batch at this offset waiting.
+pub fn is_uncommitted(cx: &Context, (replica_id, offset): (ReplicaId, Offset)) -> bool {
+    let leading = cx.replicas().as_leading(replica_id);
+    leading.is_some_and(|it| (it.log.committed()..it.log.end()).contains(&offset))
 }
 
 pub fn due_sequence(log: &Log, stamp: Stamp) -> Sequence {

@@ -12,6 +12,7 @@ use super::ownership::{self, Aliases};
 use super::state::{Attempt, Records};
 use crate::config::ListenerId;
 use crate::event::ConnectionId;
+use crate::fragile_writers::Writer;
 use crate::requests::profile::Profile;
 
 /// What all the batches of one request have in common.
@@ -23,6 +24,8 @@ pub struct Sender<'a> {
     pub rights: &'a Rights,
     pub version: i16,
     pub acks: i16,
+    /// Counts the broker's Produce requests.
+    pub serial: u64,
     pub transactional_id: Option<&'a StrBytes>,
 }
 
@@ -40,6 +43,11 @@ pub struct Origin {
     pub attempt: Option<Attempt>,
     pub version: i16,
     pub writes_one_at_a_time: bool,
+    /// See [`Profile::may_repeat_whole_requests`].
+    pub repeats_whole_requests: bool,
+    pub is_answered: bool,
+    /// That of its request.
+    pub serial: u64,
     pub keyless: Keyless,
     /// When its connection was opened.
     pub opened_at: Instant,
@@ -65,10 +73,23 @@ impl Origin {
             attempt: sealed.and_then(|it| attempt(it, connection, sender.version)),
             version: sender.version,
             writes_one_at_a_time: sender.profile.writes_one_at_a_time,
+            repeats_whole_requests: sender.profile.may_repeat_whole_requests
+                && sealed.is_some_and(|it| it.has_zeros_for_unknown),
+            is_answered: sender.acks != 0,
+            serial: sender.serial,
             keyless: sealed.map(|it| it.keyless.clone()).unwrap_or_default(),
             opened_at: sender.source.opened_at,
         };
         (origin, batch)
+    }
+
+    /// `None` if it surely survives a change of leader.
+    pub fn as_writer(&self) -> Option<Writer> {
+        if self.repeats_whole_requests || !self.is_answered {
+            Some(Writer::Fragile)
+        } else {
+            self.stamp.is_none().then_some(Writer::WithoutIdempotence(self.connection))
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use hawser_protocol::kafka::ErrorCode;
 
 use super::newcomers::Newcomers;
 use super::origin::Origin;
+use super::overdue::Overdue;
 use super::overtakers::Overtakers;
 use super::retriable_errors::{RetriableErrors, Writer};
 use super::searches::Searches;
@@ -24,6 +25,7 @@ pub struct Refusals {
     pub newcomers: Newcomers,
     pub unfinished_searches: Searches,
     pub overtakers: Overtakers,
+    pub overdue: Overdue,
 }
 
 fn writer(origin: &Origin) -> Option<(Writer, Sequence)> {
@@ -81,6 +83,17 @@ impl Refusals {
             None => {}
         }
         decision
+    }
+
+    /// See [`State::is_reused_by`].
+    pub fn is_reused_by(
+        &self,
+        partition: PartitionId,
+        (stamp, attempt): (Stamp, &Attempt),
+    ) -> bool {
+        self.states
+            .peek((partition, stamp.id, stamp.epoch))
+            .is_some_and(|it| it.is_reused_by(attempt))
     }
 
     /// See [`State::skip`].

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use hawser_coordinator::transactions::MAY_BE_LATE;
-use hawser_model::Instant;
 use hawser_protocol::kafka::produce::{self, PartitionResult, Refusal};
 use hawser_protocol::kafka::{ErrorCode, Response};
 
 use super::origin::Origin;
-use super::{Produce, Producers, Stage};
+use super::{Produce, Producers, Stage, Terms};
+use crate::replica_manager::WAIT_AFTER_FAULT;
 use crate::requests::context::Context;
 
-/// How often a refusal that waits for the new leader is judged again.
+/// How often a refusal that waits for the new leader is judged again, at first.
 const SUCCESSOR_PAUSE: Duration = Duration::from_millis(3);
 
 impl Producers {
@@ -45,7 +45,7 @@ impl Producers {
 pub(super) fn await_successor(
     cx: &mut Context,
     place: usize,
-    (origin, asked_at): (&Origin, Instant),
+    (origin, terms): (&Origin, &Terms),
     stage: &mut Stage,
 ) {
     if let Stage::Done(Err(refusal)) = stage
@@ -53,11 +53,11 @@ pub(super) fn await_successor(
         && let Ok(named) = cx.view.find(&origin.topic, origin.index)
     {
         refusal.leader = cx.view.hint(named.partition, refusal.code, origin.listener);
-        if cx.awaits_successor(named.partition) {
-            cx.sleep(place, SUCCESSOR_PAUSE);
-        } else if cx.leading(named.partition).is_ok_and(|it| it.elected_at() > Some(asked_at)) {
-            // The successor is on another of this broker's disks.
-            refusal.leader = cx.view.name_leader(named.partition, origin.listener);
+        // With `acks=0`, all that the client sends until its connection is closed is lost.
+        let patience = if origin.is_answered { terms.timeout / 2 } else { WAIT_AFTER_FAULT };
+        let waited = cx.view.now() - terms.asked_at;
+        if cx.wait_for_successor(named.partition).is_some_and(|it| waited < it.min(patience)) {
+            cx.sleep(place, SUCCESSOR_PAUSE.max(waited / 16));
         }
     }
 }
@@ -78,10 +78,19 @@ fn make_fatal(refusal: Refusal) -> Refusal {
 }
 
 impl Produce {
-    pub(super) fn into_response(self) -> Response {
-        let may_feign_commit = self.is_transactional && self.profile.makes_transaction_errors_fatal;
+    pub(super) fn into_response(mut self) -> Response {
+        let may_feign_commit =
+            self.terms.transactional_id.is_some() && self.profile.makes_transaction_errors_fatal;
+        if self.is_whole {
+            // Its client heeds only the first error.
+            self.batches.sort_by_key(|it| matches!(it.1, Stage::LeftOut));
+        }
         let results = self.batches.into_iter().map(|(Origin { topic, index, .. }, stage)| {
-            let Stage::Done(result) = stage else { unreachable!("no batch waits any more") };
+            let result = match stage {
+                Stage::Done(result) => result,
+                Stage::LeftOut => Err(ErrorCode::NotLeaderOrFollower.into()),
+                _ => unreachable!("no batch waits any more"),
+            };
             let result = if may_feign_commit { result.map_err(make_fatal) } else { result };
             PartitionResult { topic, index, result }
         });

@@ -287,7 +287,7 @@ impl State {
 
     /// On a later connection the client may have missed the error and packed the same records anew, as
     /// sarama does. So there the first record must differ.
-    fn is_reused_by(&self, attempt: &Attempt) -> bool {
+    pub fn is_reused_by(&self, attempt: &Attempt) -> bool {
         let Phase::Rejected(sequence, records) = self.phase else { return false };
         (attempt.may_reuse && sequence == attempt.sequence)
             && match Some(attempt.connection).cmp(&self.newest) {

@@ -12,7 +12,8 @@ use hawser_protocol::kafka::produce::TRANSACTIONS_V2_VERSION;
 use hawser_protocol::peer::transaction::Protocol;
 
 use super::origin::{Origin, Sender};
-use super::{Produce, Producers, Stage};
+use super::writing::hold;
+use super::{Produce, Producers, Stage, Terms};
 use crate::coordinators::Writer;
 use crate::event::Effect;
 use crate::late::writes::Arrival;
@@ -31,15 +32,16 @@ pub fn arrival(cx: &Context, sender: &Sender) -> Option<Box<Arrival>> {
         .then(|| cx.arrival(sender.source, sender.profile).into())
 }
 
-pub fn writer(sender: &Sender, origin: &Origin) -> Result<Writer, ErrorCode> {
-    let Sender { transactional_id, rights, .. } = *sender;
+/// `terms` are those of the batch's request.
+fn writer(terms: &Terms, origin: &Origin) -> Result<Writer, ErrorCode> {
+    let transactional_id = terms.transactional_id.as_ref();
     let (transactional_id, Stamp { id, epoch, .. }) =
         transactional_id.zip(origin.stamp).ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
     Ok(Writer {
         transactional_id: transactional_id.as_str().into(),
         producer: ProducerIdentity { id, epoch },
         protocol: Protocol::at(origin.version, TRANSACTIONS_V2_VERSION),
-        is_trusted: rights.are_unlimited(),
+        is_trusted: terms.is_trusted,
     })
 }
 
@@ -49,10 +51,14 @@ pub(super) fn join(
     place: usize,
     origin: &Origin,
     batch: Submitted,
-    writer: Writer,
+    terms: &Terms,
 ) -> Result<Stage, ErrorCode> {
+    let writer = writer(terms, origin)?;
     let named = cx.view.find(&origin.topic, origin.index)?;
     named.check_open_to_clients()?;
+    if cx.must_hold(named) {
+        return Ok(hold(cx, place, (origin, named.id), batch));
+    }
     cx.add_to_transaction(place, writer, named.id);
     Ok(Stage::Joining(batch))
 }
@@ -69,7 +75,7 @@ impl Producers {
     ) -> Result<Stage, ErrorCode> {
         let origin = &request.batches[place].0;
         let Some((arrival, stamp)) = request.arrival.as_deref().zip(origin.stamp) else {
-            return self.write(cx, place, origin, batch, None, request.timeout);
+            return self.write(cx, place, origin, batch, None, request.terms.timeout);
         };
         let partition = cx.view.find(&origin.topic, origin.index)?.id;
         // A retry sends records that have keys to the same partitions, so a closure does them no harm.
@@ -94,7 +100,7 @@ impl Producers {
             }
             admission => admission?,
         }
-        let stage = self.write(cx, place, origin, batch, None, request.timeout)?;
+        let stage = self.write(cx, place, origin, batch, None, request.terms.timeout)?;
         if let (Stage::Committing { is_retry: false, .. }, Some(serial)) = (&stage, serial) {
             let producer = ProducerIdentity { id: stamp.id, epoch: stamp.epoch };
             cx.late_mut().note_transaction(request.source, Granted { producer, serial });

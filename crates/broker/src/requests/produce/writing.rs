@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
 
-use hawser_model::TimestampKind;
+use hawser_model::{PartitionId, TimestampKind};
 use hawser_protocol::batch::{Kind, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::RetrySearch;
@@ -37,6 +37,10 @@ impl Producers {
     ) -> Result<Stage, ErrorCode> {
         let span = u64::from(batch.contents.span);
         let (named, now) = (cx.view.find(&origin.topic, origin.index)?, cx.view.now());
+        if cx.must_hold(named) {
+            return Ok(hold(cx, place, (origin, named.id), batch));
+        }
+        let bytes = batch.size() as u32;
         let (replica_id, decision) =
             decide(cx, &mut self.refusals, named, (&batch, origin), search)?;
         let is_retry = decision.is_break();
@@ -49,7 +53,9 @@ impl Producers {
                     if time.is_some() { batch.with_log_append_time(now.wall) } else { batch };
                 self.counters.records_appended += span;
                 self.counters.bytes_appended += batch.size() as u64;
-                (cx.append(replica_id, batch, now.latest), time)
+                let base = cx.append(replica_id, batch, now.latest);
+                origin.as_writer().into_iter().for_each(|it| cx.note_writer(replica_id, it, base));
+                (base, time)
             }
             Break(Found::Original { base, log_append_time }) => {
                 self.counters.batches_duplicate += 1;
@@ -108,6 +114,17 @@ impl Producers {
         };
         // A batch commits whole, so the wait rests on nothing that a retry says about itself.
         cx.await_commit(place, replica_id, base, timeout);
-        Ok(Stage::Committing { replica_id, base, log_append_time, is_retry })
+        Ok(Stage::Committing { replica_id, base, log_append_time, is_retry, bytes })
     }
+}
+
+/// Has a batch wait until this broker leads its partition.
+pub(super) fn hold(
+    cx: &mut Context,
+    place: usize,
+    (origin, partition): (&Origin, PartitionId),
+    batch: Submitted,
+) -> Stage {
+    cx.hold(partition, (origin.serial, place));
+    Stage::Held(batch)
 }

@@ -1,4 +1,4 @@
-//! One group's delivery of one partition, from when its leader loads the state until that leader epoch or
+//! One group's delivery of one partition, from when its leader loads the state until that broker's leadership or
 //! that state ends.
 //!
 //! # Invariant
@@ -342,7 +342,7 @@ impl Queue {
     /// Does all that is due. Dead letters are sent under `serial`. Returns false if the queue must end.
     pub fn review(&mut self, cx: &mut Context, config: &ShareConfig, serial: u64) -> bool {
         let now = cx.view.now();
-        if self.home.find(cx).is_none() {
+        if self.home.is_lost(cx) {
             return false;
         }
         self.has_changed |= self.link.review(cx.out(), now);

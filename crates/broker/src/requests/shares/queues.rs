@@ -73,6 +73,8 @@ impl Queues {
         let queue = self.all.get_mut(&id)?;
         let (bytes, letters) = (queue.bytes_at_hand(), queue.letters_sent());
         queue.taken_bytes = self.taken_bytes;
+        let home = queue.home.after_move(cx);
+        queue.has_changed |= std::mem::replace(&mut queue.home, home).epoch != home.epoch;
         let result = act(queue, cx);
         self.taken_bytes = self.taken_bytes + queue.bytes_at_hand() - bytes;
         letters.and_then(|it| self.by_letters.remove(&it));
@@ -108,7 +110,7 @@ impl Queues {
         group: &str,
     ) -> Option<QueueId> {
         let home = self.find(partition, group)?.home;
-        if home.find(cx).is_none() {
+        if home.is_lost(cx) {
             self.end(cx, home.id);
         }
         Some(home.id).filter(|it| self.has(*it))

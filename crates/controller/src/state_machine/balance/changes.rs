@@ -14,6 +14,7 @@ use hawser_protocol::peer::admin::Place;
 use super::bins::{Level, Resource};
 use super::layout::{Layout, Partition};
 use super::survey::is_movable;
+use crate::state_machine::anchors::Anchor;
 use crate::state_machine::index::place;
 use crate::state_machine::mover::{Mover, Obstacle, is_cut_off};
 
@@ -24,6 +25,8 @@ pub struct Change {
     pub to: Vec<Place>,
     /// The partition's part of all the leaders' bytes or batches, whichever is more.
     pub weight: f64,
+    /// As the plan found it.
+    pub anchor: Anchor,
 }
 
 /// Those that copy nothing come first, and then the busiest.
@@ -41,6 +44,7 @@ pub fn changes_in(layout: &Layout) -> Vec<Change> {
     };
     let change = |it: &Partition| Change {
         id: it.id,
+        anchor: it.anchor,
         weight: part(it, Resource::Bytes).max(part(it, Resource::Batches)),
         from: layout.places_before(it).collect(),
         to: layout.places_after(it).collect(),

@@ -6,7 +6,8 @@
 //!
 //! A step that [`Layout::allows`] moves nothing that is pinned, moving or short of a replica. It puts
 //! no more replicas in one rack, and nothing on a disk that is unfit, draining or filling up. It leaves
-//! no broker with over twice the peers that it should have, and takes no leader out of the preferred rack.
+//! no broker with over twice the peers that it should have, and takes no leader out of the preferred rack,
+//! or from its anchor unless into that rack.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,6 +17,7 @@ use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::Traffic;
 
 use super::bins::{Bins, Level, Load, Resource};
+use crate::state_machine::anchors::Anchor;
 use crate::state_machine::placement::most_peers;
 use crate::state_machine::relief::COMFORTABLE_PERCENT;
 use crate::state_machine::traffic::Peak;
@@ -81,6 +83,7 @@ pub struct Partition {
     /// The preferred one.
     pub leader: usize,
     pub is_movable: bool,
+    pub anchor: Anchor,
     pub bytes: u64,
     /// In a second.
     pub traffic: Traffic,
@@ -249,8 +252,9 @@ impl Layout {
             let rack = self.brokers[broker].rack;
             self.others(replica).filter(|&it| self.brokers[it].rack == rack).count()
         };
-        broker == own
-            || self.others(replica).all(|it| it != broker)
+        broker == own && (replica != partition.leader || partition.anchor < Anchor::Disk)
+            || broker != own
+                && self.others(replica).all(|it| it != broker)
                 && !self.brokers[broker].is_limited
                 && in_rack_of(broker) <= in_rack_of(own)
                 && (replica != partition.leader || self.may_succeed(partition, broker))
@@ -259,7 +263,10 @@ impl Layout {
 
     fn may_succeed(&self, partition: &Partition, broker: usize) -> bool {
         let [old, new] = [self.broker_of(partition.leader), broker].map(|it| &self.brokers[it]);
-        new.may_lead && !new.is_limited && (new.is_in_leader_rack || !old.is_in_leader_rack)
+        let is_ordered = new.is_in_leader_rack && !old.is_in_leader_rack;
+        (new.may_lead && !new.is_limited)
+            && (is_ordered || partition.anchor == Anchor::None)
+            && (new.is_in_leader_rack || !old.is_in_leader_rack)
     }
 
     /// A broker that has too few peers must be given some, even if the others have enough.

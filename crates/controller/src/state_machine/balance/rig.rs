@@ -91,8 +91,17 @@ impl Rig {
     }
 
     pub fn create(&mut self, partitions: u32, replicas: u16) -> Vec<PartitionId> {
-        let layout = Layout::Counts { partitions: Some(partitions), replicas: Some(replicas) };
         let name = format!("scans-{}", self.pending.cluster().next_topic());
+        self.create_named(name, partitions, replicas)
+    }
+
+    pub fn create_named(
+        &mut self,
+        name: String,
+        partitions: u32,
+        replicas: u16,
+    ) -> Vec<PartitionId> {
+        let layout = Layout::Counts { partitions: Some(partitions), replicas: Some(replicas) };
         let topic = NewTopic { name, layout, settings: BTreeMap::new() };
         let mut created = create_topics(&mut self.pending, &HeldNames::default(), &[topic], false);
         let topic = created.remove(0).unwrap().id.unwrap();

@@ -12,6 +12,7 @@ use super::bins::{Level, Load};
 use super::goal::Tolerance;
 use super::layout::{self, Broker, Disk, Layout, Replica, Topic};
 use super::planner::Planner;
+use crate::state_machine::anchors::Anchor;
 use crate::state_machine::index::place;
 use crate::state_machine::pending::PendingImage;
 use crate::state_machine::placement::{number_racks, peer_limit};
@@ -142,13 +143,16 @@ impl Survey {
         }
         let topic = layout.topics.last_mut().expect("one has been added");
         (topic.partitions, topic.replicas.end) = (topic.partitions + 1, first + count);
-        let lasting = meters.lasting(id);
+        let (lasting, anchor) = (meters.lasting(id), meters.anchors.of(pending.cluster(), id));
         let partition = layout::Partition {
             id,
             topic: layout.topics.len() - 1,
             replicas: first..first + count,
             leader: first,
+            anchor,
+            // The plan would take a leader that is not the preferred one for a follower.
             is_movable: is_movable(pending, id, it)
+                && (anchor == Anchor::None || it.leader == Some(it.replicas[0].id))
                 && layout.replicas[first..].iter().all(|it| layout.disks[it.disk].is_open),
             bytes: pending.index().size(id).bytes,
             traffic: if self.is_asked { meters.recent(id) } else { lasting },

@@ -251,3 +251,38 @@ fn a_rebalance_ends_although_uneven_racks_put_the_mean_out_of_reach() {
     assert!(rig.run(1) > 0 && !rig.pending.notes().is_rebalancing());
     assert!(rig.skews()[0] <= 1.06, "{:?}", rig.skews());
 }
+
+#[test]
+fn new_brokers_get_followers_but_no_leaders_of_coordinators_or_of_partitions_with_fragile_writers()
+{
+    for seed in 0..5 {
+        let mut rig = Rig::new(seed, 3, 0, 2, &Settings::default());
+        let coordinators =
+            rig.create_named(hawser_model::metadata::Topic::GROUPS.to_owned(), 30, 3);
+        let [fragile, others] = [30, 200].map(|it| rig.create(it, 3));
+        for (partitions, rate) in [(&coordinators, 5.0), (&fragile, 10.0), (&others, 60.0)] {
+            rig.load(partitions, rate * MB, 0.5);
+        }
+        let leaders = |rig: &Rig| {
+            let leader = |&id: &_| *rig.pending.partition(id).leading_replica().unwrap();
+            let brokers = Vec::from_iter(fragile.iter().map(|it| leader(it).node));
+            (brokers, Vec::from_iter(coordinators.iter().map(leader)))
+        };
+        let before = leaders(&rig);
+        let new = [(); 3].map(|()| rig.add_broker());
+        for minute in 0..10 {
+            let (anchors, now) = (&mut rig.balancer.meters.anchors, rig.pending.now());
+            fragile.iter().for_each(|&it| anchors.note_fragile_writer(it, now));
+            if minute == 8 {
+                rig.pending.note(Note::Rebalancing(true));
+            }
+            rig.run(1);
+        }
+
+        assert_eq!(leaders(&rig), before, "{seed}");
+        assert!(new.iter().all(|&it| rig.shares_of(it).iter().all(|&it| it >= LEAST_SHARE)));
+        for partitions in [&coordinators, &fragile] {
+            assert!(rig.replica_counts(partitions)[3..].iter().all(|&it| it > 0), "{seed}");
+        }
+    }
+}

@@ -3,15 +3,16 @@
 //! # Invariant
 //!
 //! A successor is in sync, on a fit disk, and can reach enough of the other replicas. No leader leaves the
-//! preferred rack, and none of a partition that an operator has placed is handed over.
+//! preferred rack, and none is handed over that has an [anchor](crate::state_machine::anchors), or that an operator has placed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::Replica;
 use hawser_model::{NodeId, PartitionId, ReplicaId};
 
 use super::{RETURNS_PER_PASS, has_waited, is_preferred_able};
 use crate::rules;
+use crate::state_machine::anchors::Anchor;
 use crate::state_machine::index::place;
 use crate::state_machine::pending::PendingImage;
 use crate::state_machine::traffic::Meters;
@@ -24,6 +25,8 @@ const IDLE_WEIGHT: f64 = 1.0;
 /// heaviest come first.
 pub struct Leaders {
     broker: NodeId,
+    /// Those of `led` that must stay.
+    anchored: BTreeSet<PartitionId>,
     led: Vec<(f64, PartitionId)>,
     away: Vec<(f64, PartitionId)>,
     /// The weight of all of which it is the preferred leader.
@@ -49,7 +52,9 @@ impl Leaders {
         for list in [&mut led, &mut away] {
             list.sort_by(|a, b| b.0.total_cmp(&a.0));
         }
-        Self { broker, led, away, share: share.max(IDLE_WEIGHT) }
+        let is_anchored = |id: &_| meters.anchors.of(pending.cluster(), *id) != Anchor::None;
+        let anchored = led.iter().map(|it| it.1).filter(is_anchored).collect();
+        Self { broker, anchored, led, away, share: share.max(IDLE_WEIGHT) }
     }
 
     /// The part of its share that the broker leads.
@@ -78,7 +83,7 @@ impl Leaders {
         let mut left = part * self.level() * self.share;
         let hand_over = |&(weight, id): &(f64, PartitionId)| {
             // A partition that is most of the load would only overload its next leader.
-            if weight > 2.0 * left || weight == IDLE_WEIGHT || !may_be_handed_over(pending, id) {
+            if weight > 2.0 * left || weight == IDLE_WEIGHT || !self.may_hand_over(pending, id) {
                 return None;
             }
             let (partition, view) = (pending.partition(id), pending.view(id));
@@ -94,6 +99,12 @@ impl Leaders {
             Some((id, successor.id))
         };
         self.led.iter().filter_map(hand_over).take(RETURNS_PER_PASS).collect()
+    }
+
+    fn may_hand_over(&self, pending: &PendingImage, id: PartitionId) -> bool {
+        pending.partition(id).moving.is_none()
+            && !pending.notes().is_pinned(id)
+            && !self.anchored.contains(&id)
     }
 
     /// Up to `part` of its share, or else one. The lightest come first, since the busiest are the hardest to bear.
@@ -115,11 +126,4 @@ impl Leaders {
 fn is_in_leader_rack(pending: &PendingImage, id: NodeId) -> bool {
     let rack = &pending.settings().leader_rack;
     rack.is_some() && pending.broker(id).rack == *rack
-}
-
-/// A coordinator's successor must first load its state, during which its groups stand still.
-fn may_be_handed_over(pending: &PendingImage, id: PartitionId) -> bool {
-    pending.partition(id).moving.is_none()
-        && !pending.notes().is_pinned(id)
-        && pending.cluster().topic(id.topic).is_some_and(|it| !it.is_internal())
 }

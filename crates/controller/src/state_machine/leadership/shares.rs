@@ -136,7 +136,7 @@ impl Shares {
                 self.signs.entry(id).and_modify(|it| it.judged_at = now);
                 let event = EventText::broker_overloaded(id, "it holds writes back for", waits);
                 let leaders = Leaders::of(pending, meters, id);
-                self.cut(pending, (id, &leaders), waits[0] / MUCH_LONGER, event);
+                self.cut(pending, (id, &leaders), LEAST_WAIT.min(waits[0] / MUCH_LONGER), event);
             } else if pending.is_limited(id) && !self.is_strained(pending, id) {
                 self.raise(pending, meters, id);
             }
@@ -159,11 +159,22 @@ impl Shares {
         waits.get(waits.len() / 2).copied().unwrap_or_default()
     }
 
+    /// Whether over half of the broker's peers hold writes back too, or did until they were limited. How long
+    /// each holds them is then a matter of chance.
+    fn is_overload_shared(&self, pending: &PendingImage, id: NodeId) -> bool {
+        let peers = pending.index().broker(id).peers.keys();
+        let peers = peers.filter(|it| self.signs.contains_key(it));
+        let is_short =
+            |&&it: &&NodeId| pending.is_limited(it) || self.wait(it, 1.0 / 3.0) >= LEAST_WAIT;
+        2 * peers.clone().filter(is_short).count() > peers.count()
+    }
+
     /// The broker's wait and its peers', if it is overloaded.
     fn overload(&self, pending: &PendingImage, id: NodeId) -> Option<[Duration; 2]> {
         let reports = &self.signs[&id].waits;
         let (first, last) = (reports.front()?, reports.back()?);
         let is_holding = last.1 >= LEAST_WAIT && last.0 - first.0 >= WATCHED / 2;
+        let is_holding = is_holding && !self.is_overload_shared(pending, id);
         let waits = is_holding.then(|| [self.wait(id, 2.0 / 3.0), self.peers_wait(pending, id)])?;
         (waits[0] >= LEAST_WAIT.max(waits[1] * MUCH_LONGER)).then_some(waits)
     }

@@ -65,6 +65,7 @@ pub struct Data<'a> {
     pub can_catch_up: &'a dyn Fn(&Replica) -> bool,
     pub sizes: &'a BTreeMap<PartitionId, u64>,
     pub rates: &'a BTreeMap<PartitionId, u64>,
+    pub fragile: &'a [PartitionId],
 }
 
 impl Broker {
@@ -282,6 +283,7 @@ fn figures(
         bytes,
         bytes_per_second: data.rates.get(&partition).copied().unwrap_or(0),
         traffic: Traffic::default(),
+        has_fragile_writer: data.fragile.contains(&partition),
         backfill: None,
         gaps: Vec::new(),
         in_conflict: false,

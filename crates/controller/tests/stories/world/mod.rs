@@ -35,6 +35,8 @@ pub struct World {
     pub sizes: BTreeMap<PartitionId, u64>,
     /// In bytes a second, of partitions that have a size.
     pub rates: BTreeMap<PartitionId, u64>,
+    /// Those with a size that have a fragile writer.
+    pub fragile: Vec<PartitionId>,
     /// Every change that any broker has been sent, by index.
     pub history: BTreeMap<u64, Arc<Change>>,
     pub writes: u64,
@@ -236,7 +238,12 @@ impl World {
         let can_catch_up = |replica: &Replica| {
             self.brokers.get(&replica.node).is_some_and(|it| it.run.is_some() && !it.lagging)
         };
-        let data = Data { can_catch_up: &can_catch_up, sizes: &self.sizes, rates: &self.rates };
+        let data = Data {
+            can_catch_up: &can_catch_up,
+            sizes: &self.sizes,
+            rates: &self.rates,
+            fragile: &self.fragile,
+        };
         let words = self.brokers[&id].speak(self.now, &data);
         self.brokers.entry(id).and_modify(|broker| broker.has_spoken(self.now));
         words

@@ -50,6 +50,7 @@ impl World {
             loss: 0.0,
             sizes: BTreeMap::new(),
             rates: BTreeMap::new(),
+            fragile: Vec::new(),
             history: BTreeMap::new(),
             writes: 0,
             answers: BTreeMap::new(),

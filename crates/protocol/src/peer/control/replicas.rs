@@ -119,6 +119,8 @@ pub struct ReplicaReport {
     pub bytes_per_second: u64,
     /// Since the replica's last report.
     pub traffic: Traffic,
+    /// It has lately been written by a client that may lose, double or reorder records if another broker comes to lead.
+    pub has_fragile_writer: bool,
     pub backfill: Option<BackfillReport>,
     pub stale_sources: Vec<StaleSource>,
     /// The oldest of the replica's gaps, ascending, up to [`MOST_REPORTED_GAPS`]. A follower passes over
@@ -213,6 +215,7 @@ hawser_format::schema! {
         38 torn: Torn [optional], 44 is_passed_over: bool [optional],
         70 stale_sources: Vec<StaleSource> [optional],
         71 traffic: Traffic [since 6, ignorable],
+        100 has_fragile_writer: bool [since 7, ignorable],
     }
     fixed Traffic { batches: u64, bytes_in: u64, bytes_out: u64, followers_bytes_out: u64 }
     struct StaleSource { 0 replica_id: ReplicaId, 1 before: Offset }

@@ -33,6 +33,19 @@ fn what_was_confirmed_the_moment_before_a_blackout_stands() {
 }
 
 #[test]
+fn locks_outlive_a_move_between_the_leaders_disks() {
+    let (mut sim, jobs, mut ann) = under_way();
+    crate::hand_overs::move_to_other_disk(&mut sim, jobs);
+    sim.run_until(|sim| sim.partition(jobs).epoch.get() == 1);
+    sim.run_for(millis(100));
+
+    assert_eq!(worker_at_leader(&mut sim, jobs).take(&mut sim, 9), [(1, 2), (4, 1), (5, 1)]);
+    ann.say(&mut sim, ACCEPT, [2]).unwrap();
+    assert_eq!(progress(&mut sim, jobs), (1, 3));
+    sim.audit();
+}
+
+#[test]
 fn a_dead_leaders_successor_delivers_at_once() {
     let (mut sim, jobs, _) = under_way();
     let died_at = sim.now();
