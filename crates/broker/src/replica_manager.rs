@@ -274,7 +274,7 @@ impl ReplicaManager {
     pub fn take_pull(&mut self, env: &mut Env, from: NodeId, pull: Pull) {
         if self.feeds.take_pull(env, &mut self.replicas, from, pull) {
             self.confirmations.recheck();
-            self.go_on_after_pull(env, from);
+            self.go_on_with_hand_overs(env, |it| it == from);
         }
     }
 
@@ -434,7 +434,8 @@ impl ReplicaManager {
             self.reports.offline().for_each(|it| mending::ask(env, &self.replicas, it));
         }
         self.confirmations.recheck();
-        self.tick_hand_overs(env);
+        self.go_on_with_hand_overs(env, |_| true);
+        self.release_held(env);
     }
 
     /// The other running brokers with which this one shares a partition.

@@ -41,6 +41,18 @@ impl ReplicaManager {
         self.release_held(env);
     }
 
+    /// Gives their roles to the replicas that need no longer wait for a broker of which `has_news` holds.
+    pub(super) fn go_on_with_hand_overs(
+        &mut self,
+        env: &mut Env,
+        has_news: impl Fn(NodeId) -> bool,
+    ) {
+        let ended = self.ended_waits(env.view, has_news);
+        if !ended.is_empty() {
+            self.take_metadata(env, ended);
+        }
+    }
+
     /// Settles the leaders that have followers on `node`. That broker's state has changed, which
     /// decides whether its replicas may join the ISR.
     pub fn reconsider_followers_on(&mut self, view: &View, node: NodeId) {

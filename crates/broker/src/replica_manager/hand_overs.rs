@@ -163,28 +163,20 @@ impl ReplicaManager {
         true
     }
 
-    /// Ends the waits that this broker's pull may have ended.
-    pub(super) fn go_on_after_pull(&mut self, env: &mut Env, from: NodeId) {
-        self.end_waits(env, |it| it.other.0 == from);
-    }
-
-    pub(super) fn tick_hand_overs(&mut self, env: &mut Env) {
-        self.end_waits(env, |_| true);
-        self.release_held(env);
-    }
-
-    fn end_waits(&mut self, env: &mut Env, is_due: impl Fn(&Wait) -> bool) {
+    /// The replicas whose waits are over, among those that wait for a broker of which `has_news` holds.
+    pub(super) fn ended_waits(
+        &self,
+        view: &View,
+        has_news: impl Fn(NodeId) -> bool,
+    ) -> Vec<(PartitionId, ReplicaId)> {
         let has_ended = |&(&replica_id, wait): &(&ReplicaId, &Wait)| {
-            let awaited = |it| self.awaited_leader(env.view, it, replica_id);
-            is_due(wait)
-                && (env.view.now() >= wait.until
-                    || env.view.cluster.partition(wait.partition).and_then(awaited).is_none())
+            let awaited = |it| self.awaited_leader(view, it, replica_id);
+            has_news(wait.other.0)
+                && (view.now() >= wait.until
+                    || view.cluster.partition(wait.partition).and_then(awaited).is_none())
         };
         let ended = self.hand_overs.waiting.iter().filter(has_ended);
-        let ended = Vec::from_iter(ended.map(|(&replica_id, it)| (it.partition, replica_id)));
-        if !ended.is_empty() {
-            self.take_metadata(env, ended);
-        }
+        ended.map(|(&replica_id, it)| (it.partition, replica_id)).collect()
     }
 
     pub(super) fn release_held(&mut self, env: &mut Env) {
