@@ -414,6 +414,12 @@ impl Leader {
         self.peers.iter().find_map(|peer| peer.subscription.as_ref()?.awaited_page(log))
     }
 
+    /// Such a page, or else one that a jump will soon need.
+    pub fn page_to_read(&self, log: &Log) -> Option<u32> {
+        let mut subscriptions = self.peers.iter().filter_map(|peer| peer.subscription.as_ref());
+        self.awaited_page(log).or_else(|| subscriptions.find_map(|it| it.page_to_read(log)))
+    }
+
     pub fn take_page(&mut self, log: &Log, number: u32, body: &Bytes) {
         let subscriptions = self.peers.iter_mut().filter_map(|peer| peer.subscription.as_mut());
         subscriptions.for_each(|it| it.take_page(log, number, body));

@@ -20,9 +20,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub fn due_page(hosted: &Hosted) -> Option<(LeaderEpoch, u32)> {
     let (leader, log) = (hosted.replica.leader()?, &hosted.replica.log);
     // Producers ask for a missing page over and over, until a follower has jumped and can take over.
-    let for_follower = || leader.awaited_page(log);
-    let urgent = log.has_missing_page().then(for_follower).flatten();
-    let wanted = urgent.or_else(|| log.wanted_page()).or_else(for_follower);
+    let urgent = log.has_missing_page().then(|| leader.awaited_page(log)).flatten();
+    let wanted = urgent.or_else(|| log.wanted_page()).or_else(|| leader.page_to_read(log));
     let number = wanted.filter(|_| hosted.page_read.is_none() && log.are_pages_durable())?;
     Some((leader.epoch(), number))
 }

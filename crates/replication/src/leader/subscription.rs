@@ -187,6 +187,10 @@ impl Subscription {
         self.transfer.as_ref()?.awaited_page(log.producer_state())
     }
 
+    pub fn page_to_read(&self, log: &Log) -> Option<u32> {
+        self.transfer.as_ref()?.page_to_read(log.producer_state())
+    }
+
     pub fn take_page(&mut self, log: &Log, number: u32, body: &Bytes) {
         if let Some(transfer) = &mut self.transfer {
             transfer.take_page(log.producer_state(), number, body);

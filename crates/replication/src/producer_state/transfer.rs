@@ -7,6 +7,8 @@
 //! the leader neither freezes nor copies its state, and never looks at all its producers in one
 //! step.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use hawser_model::Offset;
 use hawser_protocol::peer::pull::ProducerSnapshot;
@@ -21,6 +23,8 @@ const SEARCHED_PER_SENT: usize = 16;
 const MOST_PIECES_OF_CHANGES: usize = 64;
 /// A piece of this many times the usual size holds the largest table.
 const MOST_PIECE_GROWTH: usize = 32;
+/// Reads that have stopped begin again only at a tick, so these are about what may be sent in one.
+const PAGES_READ_AHEAD: usize = 4;
 
 /// The leader's side of a transfer.
 #[derive(Debug)]
@@ -34,8 +38,8 @@ pub struct Transfer {
     entries_sent: usize,
     /// How many pages of the archive have been sent. They go first, and only with the whole state.
     pages_sent: u32,
-    /// The next page, once the disk has read it.
-    page: Option<Bytes>,
+    /// The next pages, as far as the disk has read them.
+    pages: VecDeque<Bytes>,
 }
 
 /// The follower's side of a transfer. Its own producer state is untouched until the last piece.
@@ -62,7 +66,7 @@ impl ProducerState {
             next_aborted: since.unwrap_or_default(),
             entries_sent: 0,
             pages_sent: 0,
-            page: None,
+            pages: VecDeque::new(),
         }
     }
 
@@ -89,24 +93,30 @@ impl Transfer {
     pub fn after(self, earlier: Self) -> Self {
         let piece_entries = (earlier.piece_entries << u8::from(earlier.changed.has_lapsed()))
             .min(self.piece_entries * MOST_PIECE_GROWTH);
-        Self { piece_entries, pages_sent: earlier.pages_sent, page: earlier.page, ..self }
+        Self { piece_entries, pages_sent: earlier.pages_sent, pages: earlier.pages, ..self }
     }
 
     /// The page that must be read before this transfer can go on.
     pub fn awaited_page(&self, producer_state: &ProducerState) -> Option<u32> {
-        let is_due = self.since.is_none() && self.pages_sent < producer_state.archive.pages();
-        (is_due && self.page.is_none()).then_some(self.pages_sent)
+        self.page_to_read(producer_state).filter(|_| self.pages.is_empty())
+    }
+
+    /// That page, or one that follows those at hand.
+    pub fn page_to_read(&self, producer_state: &ProducerState) -> Option<u32> {
+        let next = self.pages_sent + self.pages.len() as u32;
+        let is_due = self.since.is_none() && next < producer_state.archive.pages();
+        (is_due && self.pages.len() < PAGES_READ_AHEAD).then_some(next)
     }
 
     pub fn take_page(&mut self, producer_state: &ProducerState, number: u32, body: &Bytes) {
-        if self.awaited_page(producer_state) == Some(number) {
-            self.page = Some(body.clone());
+        if self.page_to_read(producer_state) == Some(number) {
+            self.pages.push_back(body.clone());
         }
     }
 
     /// The page that has been read, and its number.
     pub fn next_page(&mut self) -> Option<(u32, Bytes)> {
-        let body = self.page.take()?;
+        let body = self.pages.pop_front()?;
         self.pages_sent += 1;
         Some((self.pages_sent - 1, body))
     }

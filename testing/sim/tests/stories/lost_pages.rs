@@ -185,3 +185,20 @@ fn a_producers_very_first_batch_is_stored_once_although_the_log_is_empty_too() {
     let newcomer = sim.sender(first.partition).pack_dated("newcomer", sim.true_wall_time().get());
     assert!(final_answer(&mut sim, &newcomer).is_ok());
 }
+
+#[test]
+fn a_new_replica_is_sent_several_pages_of_the_archive_in_a_tick() {
+    let (mut sim, scans, _) = three_replicas_in(Setup { brokers: 4, ..quick_expiry(1) });
+    for number in 0..200 {
+        let scan = sim.sender(scans).pack(&format!("scan {number}"));
+        sim.write(&scan);
+    }
+    outlast_expiry(&mut sim, scans);
+    sim.run_for(seconds(20));
+
+    reassign(&mut sim, scans, [A, B, D]);
+
+    // One page in each tick would take 10 s.
+    assert!(sim.run_at_most(seconds(5), |sim| sim.partition(scans).moving.is_none()));
+    sim.audit();
+}
