@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use hawser_model::metadata::{Intent, Intents, Position, Record};
-use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
+use hawser_model::{DiskId, FeatureLevel, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::{Place, Reply};
 use hawser_protocol::peer::control::AskId;
 
@@ -59,6 +59,7 @@ pub enum Note {
     ForgetDisk(Place),
     Draining { broker: NodeId, disk: Option<DiskId>, draining: bool },
     Pinned { partition: PartitionId, in_one_rack: usize },
+    Unpinned(PartitionId),
     Growing(TopicId, bool),
     Rebalancing(bool),
     Time(SteadyTime),
@@ -67,6 +68,10 @@ pub enum Note {
     Shown(PartitionId, Option<Loss>),
     Unshared(PartitionId, Option<Loss>),
     Reserved { topic: String, mirror: Option<String> },
+}
+
+impl Note {
+    pub const UNPINNED_LEVEL: FeatureLevel = FeatureLevel::new(7);
 }
 
 impl Notes {
@@ -84,6 +89,7 @@ impl Notes {
             Note::Pinned { partition, in_one_rack } => {
                 self.pinned.insert(partition, in_one_rack);
             }
+            Note::Unpinned(partition) => drop(self.pinned.remove(&partition)),
             Note::Growing(topic, true) => drop(self.growing.insert(topic)),
             Note::Growing(topic, false) => drop(self.growing.remove(&topic)),
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
@@ -118,6 +124,7 @@ impl Notes {
             Note::Pinned { partition, in_one_rack } => {
                 Some(Record::Intent(Intent::Pin(partition), Some(in_one_rack as u32)))
             }
+            Note::Unpinned(partition) => flag(Intent::Pin(partition), false),
             Note::Growing(topic, is_growing) => flag(Intent::Grow(topic), is_growing),
             Note::Rebalancing(is_rebalancing) => flag(Intent::Rebalance, is_rebalancing),
             // After a recovery no disk is trusted without a comparison, and ages begin again if need be.
@@ -288,6 +295,7 @@ hawser_format::schema! {
         55 Shown(id: PartitionId, loss: Option<Loss>) [since 5],
         70 Unshared(id: PartitionId, loss: Option<Loss>) [since 6],
         75 Reserved { 0 topic: String, 1 mirror: Option<String> } [since 6],
+        120 Unpinned(id: PartitionId) [since 7],
     }
 }
 

@@ -79,6 +79,11 @@ pub trait Environment {
         false
     }
 
+    /// Whether the replica's disk keeps failing or falling behind, even if it works just now.
+    fn may_fail_again(&self, _: &Replica) -> bool {
+        false
+    }
+
     /// False if either broker has reported that it cannot reach the other.
     fn are_linked(&self, _one: NodeId, _other: NodeId) -> bool {
         true

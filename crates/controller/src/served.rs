@@ -12,12 +12,14 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hawser_model::FeatureLevel;
-use hawser_protocol::peer::admin::Reply;
+use hawser_protocol::peer::admin::{Plan, Reply};
 use hawser_protocol::peer::control::AskId;
 
 pub const REMEMBERED_REPLIES: usize = 256;
 /// Of a longer reply, the log keeps only that there was one.
 const LONGEST_REMEMBERED_REPLY_BYTES: usize = 16 << 10;
+/// Of the moves of a long plan, and of its remarks.
+const REMEMBERED_LINES: usize = 16;
 /// Several times the brokers of the largest cluster, so only processes that are long dead drop out.
 const REMEMBERED_PROCESSES: usize = 4096;
 
@@ -42,10 +44,28 @@ impl Forgotten {
     }
 }
 
-/// The bytes of a reply as the log keeps them. They are empty if it is too long.
+/// The bytes of a reply as the log keeps them. Long plans are cut short. The bytes are empty if it is
+/// too long even so.
 pub fn to_keep(reply: &Reply, level: FeatureLevel) -> Bytes {
-    let bytes = hawser_format::encode(reply, level);
-    if bytes.len() <= LONGEST_REMEMBERED_REPLY_BYTES { bytes } else { Bytes::new() }
+    let encode = |reply: &Reply| {
+        let bytes = hawser_format::encode(reply, level);
+        Some(bytes).filter(|it| it.len() <= LONGEST_REMEMBERED_REPLY_BYTES)
+    };
+    let shortened = || {
+        let Reply::Plans(plans) = reply else { return None };
+        let summaries = plans.iter().map(|it| it.as_ref().map(summary).map_err(Clone::clone));
+        encode(&Reply::Plans(summaries.collect()))
+    };
+    encode(reply).or_else(shortened).unwrap_or_default()
+}
+
+fn summary(plan: &Plan) -> Plan {
+    let mut remarks = Vec::from_iter(plan.remarks.iter().take(REMEMBERED_LINES).cloned());
+    if plan.moves.len() > REMEMBERED_LINES {
+        remarks.push(format!("these are only the first of {} moves", plan.moves.len()));
+    }
+    let moves = plan.moves.iter().take(REMEMBERED_LINES).cloned().collect();
+    Plan { moves, remarks, ..Plan::default() }
 }
 
 hawser_format::schema! {

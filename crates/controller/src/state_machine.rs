@@ -268,9 +268,9 @@ impl StateMachine {
         if self.repair_pass.is_due(now) {
             pending.refresh_racks(placement::usable_brokers(pending));
             let meters = &self.balancer.meters;
-            self.slow_disks.run(pending, &mut self.shares, meters);
+            self.slow_disks.run(pending, &mut self.shares, meters, &self.repair.laggards);
             self.shares.run(pending, meters);
-            self.repair.run(pending);
+            self.repair.run(pending, &self.progress);
         }
         if self.leadership_pass.is_due(now) {
             leadership::elect_preferred_leaders(pending);

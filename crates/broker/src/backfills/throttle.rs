@@ -3,7 +3,7 @@
 //!
 //! # Invariant
 //!
-//! Repairs, and replicas that are catching up after being offline, are never throttled. Nor are the
+//! A copy that a partition is short of is never throttled, whoever asked for it. Nor are the
 //! records that are written during a move, or it might never end. All earlier ones are: a new replica
 //! under a throttle is sent none of them from the leader's memory.
 
@@ -50,6 +50,9 @@ pub fn caps(
     if !moving
         .is_some_and(|it| it.reason == MoveReason::Requested && !it.original.contains(&replica_id))
     {
+        return Vec::new();
+    }
+    if partition.is_under_replicated() && partition.in_sync().all(|it| it.node != target) {
         return Vec::new();
     }
     let mut flows = Vec::new();

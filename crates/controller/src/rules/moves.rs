@@ -99,8 +99,11 @@ fn take_target(partition: &mut Partition, environment: &impl Environment) {
         let successor = successors.min_by_key(|it| {
             let is_free_choice =
                 !matches!(moving.reason, MoveReason::Requested | MoveReason::Balance);
+            let followers = staying.iter().filter(|other| other.state == ReplicaState::InSync);
+            let unreached = followers.filter(|other| !environment.are_linked(it.node, other.node));
             // Clients notice no successor on the same broker.
-            let harm = (environment.lacks_token_keys(it), Some(it.node) != broker);
+            let harm =
+                (unreached.count(), environment.lacks_token_keys(it), Some(it.node) != broker);
             (harm, is_free_choice.then(|| environment.leader_count(it)))
         });
         set_leader(partition, Some(successor.expect("enough of the target is in sync").id));
@@ -124,7 +127,8 @@ fn is_needless_repair(
     moving.reason == MoveReason::Repair
         && moving.target.len() == moving.original.len()
         && replaced.all(|id| {
-            is_in_sync(id) && !partition.replica(*id).is_some_and(|it| environment.is_slow(it))
+            let is_unsound = |it| environment.is_slow(it) || environment.may_fail_again(it);
+            is_in_sync(id) && !partition.replica(*id).is_some_and(is_unsound)
         })
         && !newcomers.any(is_in_sync)
 }

@@ -17,11 +17,12 @@ use hawser_protocol::peer::admin::{Place, Plan, Removal};
 use super::disks::Disks;
 use super::gaps::{gaps_of_all_running_replicas, lacks_source, last_reported_gaps};
 use super::index::place;
-use super::mover::{Mover, Queue, cancel_move, describe_move, plan_of};
+use super::mover::{Mover, Obstacle, Queue, cancel_move, describe_move, plan_of};
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
+use super::placement::usable_brokers;
 use super::progress::ReplicaProgress;
-use super::repair::{Repair, evacuate, places_of};
+use super::repair::{Repair, places_of, replace};
 use crate::notes::Note;
 use crate::rules::{Environment, Health};
 
@@ -48,15 +49,24 @@ pub fn drain(
     let notes =
         drained.iter().map(|&(broker, disk)| Note::Draining { broker, disk, draining: true });
     notes.clone().for_each(|it| forecast.note(it));
-    let (plan, unplaceable) = evacuate_all(&mut forecast, &places, MoveReason::Drain);
-    if let Some(&first) = unplaceable.first() {
-        let (count, name) = (unplaceable.len(), pending.name(first));
-        let why = format!(
-            "{count} replicas, such as that of {name}, have no other healthy disk with free space; \
-             add a broker or disk, or lower their replication factor"
-        );
+    let (mut plan, unplaceable) = evacuate_all(&mut forecast, &places, MoveReason::Drain);
+    let (passing, lasting): (Vec<_>, Vec<_>) =
+        unplaceable.into_iter().partition(|it| it.1.passes());
+    if let Some(&(first, obstacle)) = lasting.first() {
+        let (count, name) = (lasting.len(), pending.name(first));
+        let why = match obstacle {
+            Obstacle::Nowhere | Obstacle::NoSpace => format!(
+                "{count} replicas, such as that of {name}, have no other healthy disk with free \
+                 space; add a broker or disk, or lower their replication factor"
+            ),
+            _ => format!("{count} replicas cannot move: that of {name} {}", obstacle.describe()),
+        };
         return reject(ErrorCode::InvalidReplicaAssignment, why);
     }
+    plan.remarks.extend(passing.first().map(|&(first, obstacle)| {
+        let (count, name) = (passing.len(), pending.name(first));
+        format!("{count} replicas cannot move yet: that of {name} {}", obstacle.describe())
+    }));
     notes.for_each(|it| pending.note(it));
     Ok(plan)
 }
@@ -137,7 +147,8 @@ pub fn remove_broker(
     places.iter().for_each(|&place| disks.forget(pending, place));
     pending.review(pending.index().partitions_on(broker));
     let (mut plan, unplaceable) = evacuate_all(&mut pending.clone(), &places, MoveReason::Repair);
-    let waits = |&id| format!("{} is a replica short until a broker is added", pending.name(id));
+    let waits =
+        |&(id, _): &_| format!("{} is a replica short until a broker is added", pending.name(id));
     plan.remarks.push(if has_replicas {
         unfinished
     } else {
@@ -159,7 +170,7 @@ pub fn removals(
     let is_held_up = |&&id: &&PartitionId| {
         let partition = pending.partition(id);
         let mut reports = partition.replicas.iter().filter_map(|it| progress.report(it.id));
-        partition.leader.is_none() || repair.is_unplaceable(id) || reports.any(lacks_source)
+        partition.leader.is_none() || repair.obstacle(id).is_some() || reports.any(lacks_source)
     };
     let removal = |broker| {
         let left = pending.index().partitions_on(broker);
@@ -252,18 +263,29 @@ fn evacuate_all(
     pending: &mut PendingImage,
     places: &[Place],
     reason: MoveReason,
-) -> (Plan, Vec<PartitionId>) {
+) -> (Plan, Vec<(PartitionId, Obstacle)>) {
     let all: usize = places.iter().map(|&it| pending.index().disk(it).partitions.len()).sum();
+    let brokers = usable_brokers(pending).len();
     let mut mover = Mover::new(pending, Queue::Unlimited);
     let mut unplaceable = Vec::new();
     for &place in places {
         let on_disk = &mover.pending.index().disk(place).partitions;
         let most =
             if all > MOST_MOVES_PLANNED { MOST_MOVES_PLANNED.div_ceil(places.len()) } else { all };
-        let partitions = Vec::from_iter(on_disk.iter().take(most).copied()).into_iter();
-        let evacuations = [(place, reason)].into();
-        unplaceable
-            .extend(partitions.filter(|&id| evacuate(&mut mover, id, &evacuations).is_err()));
+        let partitions = Vec::from_iter(on_disk.iter().take(most).copied());
+        // The rest are only counted against the brokers. The status tells if one finds no space.
+        let is_too_wide = |&&id: &&PartitionId| {
+            let partition = mover.pending.partition(id);
+            partition.moving.as_ref().map_or(partition.replicas.len(), |it| it.target.len())
+                > brokers
+        };
+        unplaceable.extend(
+            on_disk.iter().skip(most).filter(is_too_wide).map(|&id| (id, Obstacle::Nowhere)),
+        );
+        for id in partitions {
+            unplaceable
+                .extend(replace(&mut mover, id, place, reason, None).err().map(|it| (id, it)));
+        }
     }
     // A partition with replicas on several of the disks is started once for each.
     let mut seen = BTreeSet::new();

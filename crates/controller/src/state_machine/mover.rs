@@ -1,17 +1,27 @@
-//! Finds a new disk for a replica, and starts moves within the concurrency limits of each disk and
-//! broker.
+//! Starts moves. Repair, drains, relief, rack spread, the balancer and the operator only propose them.
+//!
+//! # Invariant
+//!
+//! Every move is started by [`Mover::start`], and each disk that it fills has passed the [`gate`].
+//!
+//! A move holds slots only for replicas that it can fill now, and only against moves that are no more
+//! [urgent](Urgency) than itself. So a move that waits holds up no other, and a partition that is short of
+//! copies waits only for those that are as short.
+
+mod gate;
+mod search;
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
 
 use hawser_model::metadata::{MoveReason, Partition, Replica, ReplicaState};
 use hawser_model::{Map, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{Place, Plan, PlannedMove};
 
+pub use self::gate::{Obstacle, Vacancy, is_overfilled, reaches_leader};
 use super::index::place;
 use super::pending::PendingImage;
-use super::placement::{FILLING_PERCENT, healthy_disks, most_peers, peer_limit};
-use super::racks::in_rack_of;
+use super::placement::{healthy_disks, peer_limit};
 use crate::rules;
 
 /// The concurrency limits are counted in slots, one for each so many bytes of a replica. Beginning and
@@ -20,18 +30,16 @@ use crate::rules;
 const BYTES_PER_SLOT: u64 = 4 << 20;
 /// No replica takes more slots than this.
 const SLOTS_PER_MOVE: u32 = 256;
-/// Beside the peers of a partition's other replicas, this many of the emptiest brokers are tried.
+/// Beside the peers of a partition's other replicas, this many of the least loaded brokers are tried, and
+/// as many of those with the most free space.
 const LIGHT_BROKERS_CONSIDERED: usize = 16;
-/// A move leaves a twentieth of a disk free, or this much if that is less.
-const RESERVE_BYTES: u64 = 1 << 30;
 
 pub struct Mover<'a> {
     pub pending: &'a mut PendingImage,
-    slots_per_disk: u32,
-    slots_per_broker: u32,
+    queue: Queue,
     peer_limit: Option<usize>,
     disks: Map<Place, DiskTraffic>,
-    broker_slots: Map<NodeId, u32>,
+    broker_slots: Map<NodeId, Slots>,
     /// The brokers that have healthy disks, and how many.
     disk_counts: Map<NodeId, u64>,
     light_brokers: Vec<NodeId>,
@@ -42,63 +50,79 @@ pub struct Mover<'a> {
 
 #[derive(Clone, Copy, Default)]
 struct DiskTraffic {
-    slots: u32,
+    slots: Slots,
     arriving_bytes: u64,
     leaving_bytes: u64,
 }
 
-/// Why a move cannot start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Obstacle {
-    /// Every suitable disk is already filling as many replicas as it may.
-    Busy,
-    /// No disk is suitable.
-    Nowhere,
+/// The slots that are held against a move of each urgency.
+#[derive(Clone, Copy, Default)]
+struct Slots([u32; Urgency::Background as usize + 1]);
+
+/// The most urgent comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    /// The partition is short of copies, and has no more than one.
+    LastCopy,
+    Short,
+    /// It has all its copies, but one must leave its disk.
+    Evacuation,
+    Background,
 }
 
-/// Which moves in progress count against the concurrency limits for a new one.
+/// Whether the concurrency limits apply.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Queue {
-    /// None do, because an operator asked for this move, or it is only a forecast.
+    /// They do not, because an operator asked for this move, or it is only a forecast.
     Unlimited,
-    /// All do except those for balance and for rack spread, which are less urgent.
-    Urgent,
-    /// All do.
+    /// The controller starts these moves unasked.
     Background,
+}
+
+impl Urgency {
+    fn of(partition: &Partition, reason: MoveReason) -> Self {
+        let in_sync = rules::brokers_in_sync(partition.replicas.iter());
+        match reason {
+            MoveReason::Balance | MoveReason::Spread => Self::Background,
+            _ if !partition.is_under_replicated() => Self::Evacuation,
+            _ if in_sync > 1 => Self::Short,
+            _ => Self::LastCopy,
+        }
+    }
+}
+
+impl Slots {
+    fn hold(&mut self, urgency: Urgency, slots: u32) {
+        self.0[urgency as usize..].iter_mut().for_each(|it| *it += slots);
+    }
+
+    fn against(self, urgency: Urgency) -> u32 {
+        self.0[urgency as usize]
+    }
 }
 
 impl<'a> Mover<'a> {
     pub fn new(pending: &'a mut PendingImage, queue: Queue) -> Self {
-        let settings = pending.settings();
         let disks = |broker| healthy_disks(pending, broker).count() as u64;
         let counts = pending.cluster().brokers().map(|broker| (broker.id, disks(broker)));
         let disk_counts: Map<_, _> = counts.filter(|&(_, disks)| disks > 0).collect();
-        let level = |(&id, disks): (&NodeId, &u64)| (pending.index().broker(id).load / disks, id);
-        let mut brokers: Vec<_> = disk_counts.iter().map(level).collect();
-        brokers.sort();
-        let slots = |moves: u32| match queue {
-            Queue::Unlimited => u32::MAX,
-            Queue::Urgent | Queue::Background => moves.saturating_mul(SLOTS_PER_MOVE),
-        };
         let mut mover = Self {
-            slots_per_disk: slots(settings.moves_per_disk),
-            slots_per_broker: slots(settings.moves_per_broker),
-            peer_limit: peer_limit(settings.copyset_peers, brokers.len()),
+            queue,
+            peer_limit: peer_limit(pending.settings().copyset_peers, disk_counts.len()),
             disks: Map::default(),
             broker_slots: Map::default(),
-            light_brokers: brokers.iter().take(LIGHT_BROKERS_CONSIDERED).map(|it| it.1).collect(),
+            light_brokers: light_brokers(pending, &disk_counts),
             disk_counts,
             started: Vec::new(),
             was_held_up: Cell::new(false),
             pending,
         };
-        for id in mover.pending.index().moving.clone() {
-            let plan = describe_move(mover.pending, id).expect("it is moving");
-            // A move of an offline partition copies nothing, so it takes no slots.
-            let takes_slots = mover.pending.partition(id).leader.is_some()
-                && (queue == Queue::Background
-                    || !matches!(plan.reason, MoveReason::Balance | MoveReason::Spread));
-            mover.book(&plan, takes_slots);
+        mover.pending.index().moving.clone().into_iter().for_each(|id| mover.book(id, None));
+        // These may be counted twice for a moment. That delays a move, but must refuse none.
+        for it in mover.pending.recent_transfers().filter(|_| queue != Queue::Unlimited) {
+            let disk = mover.disks.entry(it.place).or_default();
+            *if it.has_arrived { &mut disk.arriving_bytes } else { &mut disk.leaving_bytes } +=
+                it.bytes;
         }
         mover
     }
@@ -108,27 +132,48 @@ impl<'a> Mover<'a> {
         self.was_held_up.get() || !self.started.is_empty()
     }
 
-    fn book(&mut self, plan: &PlannedMove, takes_slots: bool) {
-        let slots = plan.bytes.div_ceil(BYTES_PER_SLOT).clamp(1, SLOTS_PER_MOVE.into()) as u32;
-        let slots = if takes_slots { slots } else { 0 };
-        for place in &plan.joining {
-            let disk = self.disks.entry(*place).or_default();
-            disk.slots += slots;
-            disk.arriving_bytes += plan.bytes;
-            *self.broker_slots.entry(place.broker).or_default() += slots;
+    /// Counts what the partition's move has yet to do, but for what was counted when it was as `before`.
+    fn book(&mut self, id: PartitionId, before: Option<&Partition>) {
+        let (pending, partition) = (&*self.pending, self.pending.partition(id));
+        let Some(moving) = &partition.moving else { return };
+        let (bytes, urgency) =
+            (pending.index().size(id).bytes, Urgency::of(partition, moving.reason));
+        let slots = bytes.div_ceil(BYTES_PER_SLOT).clamp(1, SLOTS_PER_MOVE.into()) as u32;
+        // An operator's moves know no limit, and may be throttled.
+        let is_queued = moving.reason != MoveReason::Requested || urgency < Urgency::Evacuation;
+        let is_new = |it: &&Replica| before.is_none_or(|before| before.replica(it.id).is_none());
+        for replica in unfilled(partition).filter(is_new) {
+            let disk = self.disks.entry(place(replica)).or_default();
+            disk.arriving_bytes += bytes;
+            if is_queued
+                && pending.is_fit(place(replica))
+                && partition.leader.is_some()
+                && reaches_leader(pending, partition, replica.node)
+                && !pending.moves.stuck.contains(&replica.id)
+            {
+                disk.slots.hold(urgency, slots);
+                self.broker_slots.entry(replica.node).or_default().hold(urgency, slots);
+            }
         }
-        for place in &plan.leaving {
-            self.disks.entry(*place).or_default().leaving_bytes += plan.bytes;
+        if before.is_none_or(|it| it.moving.is_none()) {
+            for replica in partition.replicas.iter().filter(|it| !moving.target.contains(&it.id)) {
+                self.disks.entry(place(replica)).or_default().leaving_bytes += bytes;
+            }
         }
     }
 
     /// Gives a partition a target on these disks. A replica that is on one of them already stays.
-    pub fn start(&mut self, id: PartitionId, places: &[Place], reason: MoveReason) {
-        let (partition, mut replica_id) =
-            (self.pending.partition(id), self.pending.cluster().next_replica());
-        let joining_before = describe_move(self.pending, id).map(|plan| plan.joining);
+    pub fn start(
+        &mut self,
+        id: PartitionId,
+        places: &[Place],
+        reason: MoveReason,
+    ) -> Result<(), Obstacle> {
+        self.admit_target(id, places, reason)?;
+        let (before, mut replica_id) =
+            (self.pending.partition(id).clone(), self.pending.cluster().next_replica());
         let replica = |&at: &Place| {
-            partition.replicas.iter().copied().find(|it| place(it) == at).unwrap_or_else(|| {
+            before.replicas.iter().copied().find(|it| place(it) == at).unwrap_or_else(|| {
                 let new = Replica {
                     id: replica_id,
                     node: at.broker,
@@ -141,176 +186,52 @@ impl<'a> Mover<'a> {
         };
         let target: Vec<_> = places.iter().map(replica).collect();
         self.pending.revise(id, |partition, _| rules::retarget(partition, &target, reason));
-        if let Some(mut plan) = describe_move(self.pending, id) {
-            if let Some(before) = joining_before {
-                plan.joining.retain(|place| !before.contains(place));
-                plan.leaving.clear();
-            }
-            self.book(&plan, true);
-        }
+        self.book(id, Some(&before));
         self.started.push(id);
+        Ok(())
     }
 
-    /// Moves one replica of a partition that is not moving already, to relieve its disk.
-    pub fn move_replica(&mut self, id: PartitionId, from: Place, to: Place) {
-        let mut places = target_places(self.pending.partition(id));
-        places.iter_mut().filter(|place| **place == from).for_each(|place| *place = to);
-        self.start(id, &places, MoveReason::Balance);
-    }
-
-    /// Chooses the disk for a replica that joins those on the `staying` brokers, perhaps in place
-    /// of the one on `leaving`.
-    pub fn find_target(
-        &self,
-        id: PartitionId,
-        staying: &[NodeId],
-        leaving: Option<Place>,
-        suits: impl Fn(Place) -> bool,
-    ) -> Result<Place, Obstacle> {
-        let suits = |it: Place| {
-            Some(it) != leaving
-                && !staying.contains(&it.broker)
-                && !is_cut_off(self.pending, id, it.broker)
-                && suits(it)
-        };
-        let is_fit = |it: Place| self.pending.is_fit(it) && !self.pending.notes().is_draining(it);
-        let mut replicas = self.pending.partition(id).replicas.iter().map(place);
-        if let Some(former) = replicas.find(|&it| suits(it) && is_fit(it)) {
-            return Ok(former);
+    /// Starts the move that puts a replica on `home`.
+    pub fn fill(&mut self, vacancy: &Vacancy, home: Place) -> Result<(), Obstacle> {
+        let mut places = target_places(self.pending.partition(vacancy.id));
+        match places.iter_mut().find(|it| Some(**it) == vacancy.leaving) {
+            Some(slot) => *slot = home,
+            None => places.push(home),
         }
-        // Staying on the broker keeps the racks, the copysets and an operator's choice.
-        match leaving.map(|leaving| self.find_disk(id, leaving.broker, suits)) {
-            None | Some(Err(Obstacle::Nowhere)) => self.find_broker(id, staying, suits),
-            Some(found) => found,
-        }
+        self.start(vacancy.id, &places, vacancy.reason)
     }
 
-    /// Like [`Self::find_target`], for a replica whose broker has other disks. Those alone would have to
-    /// write all that the lost one held, so it goes to the disk with the least on its way, wherever
-    /// the racks and the peers allow.
-    pub fn find_widely(
-        &self,
-        id: PartitionId,
-        staying: &[NodeId],
-        leaving: Place,
-    ) -> Result<Place, Obstacle> {
-        let (pending, cluster) = (&*self.pending, self.pending.cluster());
-        let peers_of = |broker| &pending.index().broker(broker).peers;
-        let is_as_good = |&broker: &NodeId| {
-            !staying.contains(&broker)
-                && in_rack_of(cluster, broker, staying)
-                    <= in_rack_of(cluster, leaving.broker, staying)
-                && self.peer_limit.is_none_or(|limit| {
-                    let has_room = |it| peers_of(it).len() < most_peers(limit);
-                    staying.iter().all(|&it| {
-                        peers_of(broker).contains_key(&it) || has_room(it) && has_room(broker)
-                    })
-                })
-                && !is_cut_off(pending, id, broker)
-        };
-        let peers = staying.iter().flat_map(|&it| peers_of(it).keys());
-        let brokers = BTreeSet::from_iter(peers.chain(&self.light_brokers).copied());
-        let disks = brokers.into_iter().filter(is_as_good).filter_map(|it| cluster.broker(it));
-        let disks = disks
-            .flat_map(|it| healthy_disks(pending, it))
-            .filter(|&it| self.has_free_space(id, it));
-        let best = disks.min_by_key(|&it| {
-            let is_filling = self.projected_percent(it, 0) >= FILLING_PERCENT;
-            (is_filling, self.is_busy(it), self.traffic(it).slots, pending.index().disk(it).load)
-        });
-        match best {
-            Some(disk) if self.is_busy(disk) => Err(Obstacle::Busy),
-            Some(disk) => Ok(disk),
-            None => self.find_target(id, staying, Some(leaving), |_| true),
-        }
-    }
-
-    fn find_broker(
-        &self,
-        id: PartitionId,
-        staying: &[NodeId],
-        suits: impl Fn(Place) -> bool + Copy,
-    ) -> Result<Place, Obstacle> {
-        let peers = staying.iter().flat_map(|&node| self.pending.index().broker(node).peers.keys());
-        self.find_among(id, peers.chain(&self.light_brokers).copied(), staying, suits)
-    }
-
-    /// The best disk on any of `brokers` for a replica that joins those `staying`.
-    pub fn find_among(
-        &self,
-        id: PartitionId,
-        brokers: impl Iterator<Item = NodeId>,
-        staying: &[NodeId],
-        suits: impl Fn(Place) -> bool + Copy,
-    ) -> Result<Place, Obstacle> {
-        let rank = |broker: NodeId| {
-            let level = self.pending.index().broker(broker).load / self.disk_counts.get(&broker)?;
-            let fit = (
-                in_rack_of(self.pending.cluster(), broker, staying),
-                self.is_crowding(broker, staying),
-            );
-            Some((fit, level, broker))
-        };
-        let others = brokers.filter(|broker| !staying.contains(broker));
-        let mut ranked: Vec<_> = others.filter_map(rank).collect();
-        ranked.sort();
-        ranked.dedup();
-        // It is better to wait for a broker that fits than to take a free one that does not.
-        for equally_fit in ranked.chunk_by(|a, b| a.0 == b.0) {
-            let offers = equally_fit.iter().map(|&(.., broker)| self.find_disk(id, broker, suits));
-            let mut offers = offers.filter(|offer| *offer != Err(Obstacle::Nowhere)).peekable();
-            if offers.peek().is_some() {
-                return offers.find(Result::is_ok).unwrap_or(Err(Obstacle::Busy));
-            }
-        }
-        Err(Obstacle::Nowhere)
-    }
-
-    /// Whether `broker` already shares partitions with enough other brokers, and with none of
-    /// `others`.
-    fn is_crowding(&self, broker: NodeId, others: &[NodeId]) -> bool {
-        let peers = &self.pending.index().broker(broker).peers;
-        self.peer_limit.is_some_and(|limit| peers.len() >= limit)
-            && !others.iter().any(|other| peers.contains_key(other))
-    }
-
-    /// The least loaded of a broker's disks that can take a replica of the partition now.
-    pub fn find_disk(
-        &self,
-        id: PartitionId,
-        broker: NodeId,
-        suits: impl Fn(Place) -> bool,
-    ) -> Result<Place, Obstacle> {
-        let broker = self.pending.cluster().broker(broker).ok_or(Obstacle::Nowhere)?;
-        let disks = healthy_disks(self.pending, broker)
-            .filter(|&it| suits(it) && self.has_free_space(id, it));
-        match disks.min_by_key(|&it| (self.is_busy(it), self.pending.index().disk(it).load)) {
-            Some(disk) if self.is_busy(disk) => {
-                self.was_held_up.set(true);
-                Err(Obstacle::Busy)
-            }
-            disk => disk.ok_or(Obstacle::Nowhere),
-        }
-    }
-
+    /// Whether the disk is filling as many replicas as a move for balance must wait for.
     pub fn is_busy(&self, place: Place) -> bool {
-        self.traffic(place).slots >= self.slots_per_disk
-            || self.broker_slots.get(&place.broker).is_some_and(|&it| it >= self.slots_per_broker)
+        self.is_busy_for(Urgency::Background, place)
     }
 
-    pub fn has_free_space(&self, id: PartitionId, place: Place) -> bool {
-        self.pending.space(place).filter(|space| space.total_bytes > 0).is_none_or(|space| {
-            let needed = self.pending.index().size(id).bytes + self.traffic(place).arriving_bytes;
-            space.free_bytes >= needed + RESERVE_BYTES.min(space.total_bytes / 20)
-        })
+    fn is_busy_for(&self, urgency: Urgency, place: Place) -> bool {
+        let settings = self.pending.settings();
+        let is_reached = |slots: Slots, moves: u32| {
+            slots.against(urgency) >= moves.saturating_mul(SLOTS_PER_MOVE)
+        };
+        let of_broker = self.broker_slots.get(&place.broker).copied().unwrap_or_default();
+        self.queue != Queue::Unlimited
+            && (is_reached(self.traffic(place).slots, settings.moves_per_disk)
+                || is_reached(of_broker, settings.moves_per_broker))
     }
 
     /// How full a disk will be once the moves under way are done and it has taken `more_bytes`.
     pub fn projected_percent(&self, place: Place, more_bytes: u64) -> u64 {
-        let DiskTraffic { arriving_bytes, leaving_bytes, .. } = self.traffic(place);
+        self.percent_with(place, self.traffic(place).arriving_bytes + more_bytes)
+    }
+
+    /// How full a disk will be at least. What is arriving may be in its report already, and a disk that
+    /// was relieved for that would be filled again.
+    pub fn least_percent(&self, place: Place) -> u64 {
+        self.percent_with(place, 0)
+    }
+
+    fn percent_with(&self, place: Place, more_bytes: u64) -> u64 {
         self.pending.space(place).filter(|space| space.total_bytes > 0).map_or(0, |space| {
             let used = space.total_bytes.saturating_sub(space.free_bytes);
-            let projected = (used + arriving_bytes + more_bytes).saturating_sub(leaving_bytes);
+            let projected = (used + more_bytes).saturating_sub(self.traffic(place).leaving_bytes);
             projected / space.total_bytes.div_ceil(100)
         })
     }
@@ -320,14 +241,25 @@ impl<'a> Mover<'a> {
     }
 }
 
-pub fn target_places(partition: &Partition) -> Vec<Place> {
-    rules::target(partition).iter().map(place).collect()
+fn light_brokers(pending: &PendingImage, disk_counts: &Map<NodeId, u64>) -> Vec<NodeId> {
+    let mut brokers = Vec::from_iter(disk_counts.keys().copied());
+    brokers.sort_by_cached_key(|id| (pending.index().broker(*id).load / disk_counts[id], *id));
+    let mut others = brokers.split_off(LIGHT_BROKERS_CONSIDERED.min(brokers.len()));
+    others.sort_by_cached_key(|&id| {
+        let spaces = healthy_disks(pending, pending.broker(id)).filter_map(|it| pending.space(it));
+        Reverse(spaces.map(|it| it.free_bytes).max())
+    });
+    brokers.extend(others.into_iter().take(LIGHT_BROKERS_CONSIDERED));
+    brokers
 }
 
-/// Whether the broker is known to reach none of the partition's in-sync replicas.
-pub fn is_cut_off(pending: &PendingImage, id: PartitionId, broker: NodeId) -> bool {
-    let mut in_sync = pending.partition(id).in_sync().peekable();
-    in_sync.peek().is_some() && in_sync.all(|it| !pending.are_linked(it.node, broker))
+/// The new replicas of the partition's move that have yet to become holders.
+pub fn unfilled(partition: &Partition) -> impl Iterator<Item = &Replica> {
+    partition.replicas.iter().filter(|it| !it.state.is_holder() && partition.is_newcomer(it.id))
+}
+
+pub fn target_places(partition: &Partition) -> Vec<Place> {
+    rules::target(partition).iter().map(place).collect()
 }
 
 /// The brokers of `places`, except the broker of the disk that is `leaving`.

@@ -24,10 +24,10 @@ use super::index::place;
 use super::leadership::{
     elect_preferred, is_preferred_keyless, is_preferred_slow, is_preferred_stranded,
 };
-use super::mover::{Mover, Queue, cancel_move, plan_of, target_places};
+use super::mover::{Mover, Obstacle, Queue, cancel_move, plan_of, target_places};
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
-use super::placement::listed_disks;
+use super::placement::{FILLING_PERCENT, listed_disks};
 use super::progress::ReplicaProgress;
 use super::repair::{Repair, RepairAction};
 use super::replication_factor::set_replication_factor;
@@ -207,16 +207,16 @@ fn move_to_disk(mover: &mut Mover, repair: &Repair, id: PartitionId, to: Place) 
     };
     let is_usable = pending.health(to) != Health::Gone && !pending.notes().is_draining(to);
     let is_there = pending.partition(id).replicas.iter().any(|replica| place(replica) == to);
-    if !is_usable || !(is_there || mover.has_free_space(id, to)) {
-        let why = "that disk has failed, is being drained, or has too little free space";
+    if !is_usable || !(is_there || mover.admit_requested(id, to).is_ok()) {
+        let why =
+            "that disk has failed, is being drained, or is not known to have enough free space";
         return reject(ErrorCode::KafkaStorageError, why);
     }
     if !is_there && is_left_as_slow(pending, repair, to) {
         return reject(ErrorCode::KafkaStorageError, format!("that disk {LEFT_AS_SLOW}"));
     }
     places[slot] = to;
-    mover.pending.pin_disks(id);
-    Ok(request_move(mover, id, &places))
+    Ok(request_move(mover, id, &places, |it| it.pin_disks(id)))
 }
 
 fn prefer(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
@@ -348,8 +348,11 @@ fn reassign(
         None => disk_for_new_replica(mover, repair, id, broker),
     };
     let places = brokers.iter().map(disk).collect::<Outcome<Vec<_>>>()?;
-    mover.pending.pin(id, brokers);
-    Ok(request_move(mover, id, &places))
+    // Repair would give the partition its replicas back.
+    if brokers.len() < target.len() && mover.pending.notes().is_growing(id.topic) {
+        mover.pending.note(Note::Growing(id.topic, false));
+    }
+    Ok(request_move(mover, id, &places, |it| it.pin(id, brokers)))
 }
 
 /// Chooses the disk for a new replica on `broker`. The broker may be down, and the move then waits
@@ -363,8 +366,8 @@ fn disk_for_new_replica(
     let pending = &*mover.pending;
     let disks =
         pending.cluster().broker(broker).into_iter().flat_map(|it| listed_disks(pending, it));
-    let usable =
-        disks.filter(|&it| pending.health(it) != Health::Gone && mover.has_free_space(id, it));
+    let verdicts = Vec::from_iter(disks.map(|it| (it, mover.admit_requested(id, it))));
+    let usable = verdicts.iter().filter(|it| it.1.is_ok()).map(|it| it.0);
     // A slow disk is the emptiest once it has been evacuated, and repair would undo a move to it.
     match usable.min_by_key(|&it| {
         let trouble = (pending.health(it) != Health::Healthy, pending.is_slow(it));
@@ -375,9 +378,19 @@ fn disk_for_new_replica(
             reject(ErrorCode::InvalidReplicaAssignment, why)
         }
         Some(disk) => Ok(disk),
+        None if verdicts.iter().any(|it| it.1 == Err(Obstacle::Unreported)) => {
+            let why = format!(
+                "broker {broker} is down, and this controller does not know its free space; ask \
+                 again once it runs"
+            );
+            reject(ErrorCode::InvalidReplicaAssignment, why)
+        }
         None => {
             let bytes = pending.index().size(id).bytes;
-            let why = format!("broker {broker} has no working disk with {bytes} bytes free");
+            let why = format!(
+                "broker {broker} has no working disk with {bytes} bytes free, beside what its live \
+                 writes need; a move fills a disk to {FILLING_PERCENT}% at most"
+            );
             reject(ErrorCode::InvalidReplicaAssignment, why)
         }
     }
@@ -388,9 +401,18 @@ fn is_left_as_slow(pending: &PendingImage, repair: &Repair, disk: Place) -> bool
     pending.is_slow(disk) && matches!(repair.action(pending, disk), RepairAction::Leave(_))
 }
 
-fn request_move(mover: &mut Mover, id: PartitionId, places: &[Place]) -> Plan {
+/// The new disks among `places` must have been admitted.
+fn request_move(
+    mover: &mut Mover,
+    id: PartitionId,
+    places: &[Place],
+    pin: impl FnOnce(&mut PendingImage),
+) -> Plan {
     let before = mover.pending.partition(id).replicas.clone();
-    mover.start(id, places, MoveReason::Requested);
+    let settled_pin = mover.pending.take_settled_pin(id);
+    pin(mover.pending);
+    mover.start(id, places, MoveReason::Requested).expect("its disks have been admitted");
+    mover.pending.keep_settled_pin(id, settled_pin);
     let mut plan = plan_of(mover.pending, &[id]);
     let after = mover.pending.partition(id);
     let dropped = before.iter().filter(|replica| after.replica(replica.id).is_none());

@@ -10,6 +10,7 @@
 //! before the decision reaches the log.
 
 mod backlog;
+mod moves;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ use hawser_protocol::peer::control::Candidate;
 use hawser_storage::fs::Space;
 
 use self::backlog::Backlog;
+use self::moves::MoveMemory;
 pub use self::view::View;
 use super::confirmed_times::ConfirmedTimes;
 use super::index::{Index, Size, is_displaced, place};
@@ -64,6 +66,7 @@ pub struct PendingImage {
     /// The brokers that lead [less than their shares](super::leadership::Shares).
     limited: BTreeSet<NodeId>,
     confirmed_times: ConfirmedTimes,
+    pub moves: MoveMemory,
 }
 
 /// An election in progress: the state of an offline partition during one leader epoch.
@@ -100,6 +103,7 @@ impl PendingImage {
             keyless: BTreeSet::new(),
             limited: BTreeSet::new(),
             confirmed_times: ConfirmedTimes::default(),
+            moves: MoveMemory::default(),
         };
         for (id, partition) in image.cluster.partitions() {
             pending.index.replace(id, None, Some(partition));
@@ -378,14 +382,17 @@ impl PendingImage {
 
     pub fn record(&mut self, record: Record) {
         self.cluster.withdrawals_for(&record).into_iter().for_each(|it| self.record(it));
+        let mut sequel = None;
         if let Record::Partition(id, new) = &record {
             let old = self.cluster.partition(*id);
             assert_sound(old, new);
             old.inspect(|old| self.reporter.change_counts.observe(*id, old, new));
+            sequel = self.follow_move(*id, new);
         }
         self.apply(&record);
         self.notes.follow(&record);
         self.unproposed.records.push(record);
+        sequel.into_iter().for_each(|note| self.note(note));
     }
 
     fn apply(&mut self, record: &Record) {

@@ -1,29 +1,40 @@
-//! Moves replicas off disks that are lost, long absent, long slow or being drained, most under-replicated
-//! first. A partition that has come to depend on a slow or stalled disk does not wait for the repair grace.
+//! Replaces the replicas that keep a partition short of copies, and those on disks that are being drained,
+//! most under-replicated first. A partition that has come to depend on a slow or stalled disk does not wait
+//! for the repair grace.
 //!
 //! # Invariant
 //!
 //! There is no queue to lose. Each pass works out again which replicas should go, so a new
 //! controller carries on, a target that dies is replaced like any other replica, and a disk that
-//! recovers before its turn is simply not reached.
+//! recovers before its turn is simply not reached. A replica that should go and cannot is listed with its
+//! obstacle.
+
+mod laggards;
+mod outages;
+mod replacement;
+mod targets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::metadata::{Broker, BrokerState, DiskState, MoveReason, Topic};
-use hawser_model::{Instant, PartitionId};
+use hawser_model::metadata::{Broker, BrokerState, DiskState, MoveReason, Replica, Topic};
+use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::admin::Place;
 
+pub use self::laggards::Laggards;
+use self::outages::Outages;
+pub use self::replacement::replace;
+use self::replacement::{add_replica, withdraw};
+use self::targets::{Failing, Targets};
+use super::gaps::lacks_source;
 use super::index::place;
-use super::mover::{Mover, Obstacle, Queue, is_cut_off, staying_brokers, target_places};
+use super::mover::{Mover, Obstacle, Queue, cancel_move};
 use super::pending::PendingImage;
 use super::placement::usable_brokers;
+use super::progress::ReplicaProgress;
 use crate::notes::Note;
 use crate::rules::{self, Health};
 
-/// How long the disk of a move's new replica may be unhealthy. A new replica holds little, so its
-/// disk is given up on sooner than others.
-const NEW_REPLICA_GRACE: Duration = Duration::from_secs(30);
 /// How long a disk may be slow or stalled before the partitions that [depend](depends_on) on it leave it.
 const AILING_GRACE: Duration = Duration::from_secs(10);
 /// Bounds the work of one pass. The partitions that it skips come first in a later one.
@@ -33,13 +44,22 @@ const MOVES_PER_PASS: usize = 512;
 
 #[derive(Default)]
 pub struct Repair {
-    /// Since when each disk has been unable to keep its replicas in sync.
-    unhealthy_since: BTreeMap<Place, Instant>,
-    /// Since when each replica of a moving partition has had none to copy from within its reach.
-    cut_off_since: BTreeMap<(PartitionId, Place), Instant>,
+    outages: Outages,
+    pub laggards: Laggards,
+    targets: Targets,
     passes: usize,
-    /// Partitions with a replica that, when last tried, had nowhere to go.
-    unplaceable: BTreeSet<PartitionId>,
+    /// Partitions with a replica that, when last tried, had nowhere to go. It is on that broker.
+    unplaceable: BTreeMap<PartitionId, (NodeId, Obstacle)>,
+}
+
+/// Why a replica is to leave its disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    Disk(MoveReason),
+    /// It stays out of sync on a healthy disk.
+    Lagging,
+    /// It is new, and its disk would no longer be chosen.
+    Target(Failing),
 }
 
 /// What is to become of the replicas on a disk.
@@ -53,9 +73,14 @@ pub enum RepairAction {
 }
 
 impl Repair {
-    pub fn run(&mut self, pending: &mut PendingImage) {
-        self.refresh_disk_health(pending);
-        self.refresh_links(pending);
+    pub fn run(&mut self, pending: &mut PendingImage, progress: &ReplicaProgress) {
+        self.outages.refresh(pending);
+        self.forget_removed_disks(pending);
+        self.laggards.refresh(pending, progress);
+        self.targets.refresh(pending);
+        let without_source = progress.reports().filter(|it| lacks_source(it));
+        pending.moves.stuck =
+            without_source.map(|it| it.replica_id).chain(self.laggards.stuck(pending)).collect();
         self.passes += 1;
         let leave = |(place, _)| match self.action(pending, place) {
             RepairAction::Leave(reason) => Some((place, reason)),
@@ -64,7 +89,9 @@ impl Repair {
         let leaving: Evacuations = pending.index().occupied_disks().filter_map(leave).collect();
         let on_those = leaving.keys().flat_map(|&it| &pending.index().disk(it).partitions);
         let mut due = Vec::from_iter(on_those.chain(&pending.index().moving).copied());
-        for &disk in self.unhealthy_since.keys().filter(|&&it| self.is_ailing(pending, it)) {
+        let lagging = self.laggards.overdue().map(|it| it.0);
+        due.extend(lagging.filter(|&id| pending.cluster().partition(id).is_some()));
+        for disk in self.outages.disks().filter(|&it| self.is_ailing(pending, it)) {
             let partitions = pending.index().disk(disk).partitions.iter();
             due.extend(partitions.filter(|&&id| depends_on(pending, id, disk)));
         }
@@ -75,35 +102,34 @@ impl Repair {
         due.retain(|&id| {
             let partition = pending.partition(id);
             let is_due = partition.leader.is_some()
-                && (partition.moving.is_none()
-                    || !self.evacuations(pending, id, &leaving).is_empty());
+                && (partition.moving.is_none() || !self.causes(pending, id, &leaving).is_empty());
             let in_sync = rules::brokers_in_sync(partition.replicas.iter());
             if is_due {
                 by_danger.entry(in_sync).or_default().push(id);
             }
             is_due
         });
-        self.unplaceable.retain(|id| due.binary_search(id).is_ok());
+        self.unplaceable.retain(|id, _| due.binary_search(id).is_ok());
         let short = short_partitions(pending);
         if !due.is_empty() || !short.is_empty() {
-            let mut mover = Mover::new(pending, Queue::Urgent);
+            let mut mover = Mover::new(pending, Queue::Background);
             self.evacuate_in_order(&mut mover, by_danger.into_values(), &leaving);
             short.into_iter().for_each(|id| add_replica(&mut mover, id));
         }
     }
 
-    pub fn is_unplaceable(&self, id: PartitionId) -> bool {
-        self.unplaceable.contains(&id)
+    /// Why a replica of the partition that should leave its disk cannot, unless it only waits its turn.
+    pub fn obstacle(&self, id: PartitionId) -> Option<Obstacle> {
+        self.unplaceable.get(&id).map(|it| it.1)
     }
 
-    fn refresh_disk_health(&mut self, pending: &mut PendingImage) {
-        let now = pending.now();
-        let places = pending.cluster().brokers().flat_map(places_of);
-        let since = |place| self.unhealthy_since.get(&place).copied().unwrap_or(now);
-        let unhealthy = places.filter(|&place| !pending.is_fit(place));
-        self.unhealthy_since = unhealthy.map(|place| (place, since(place))).collect();
-        let unhealthy = self.unhealthy_since.keys().copied();
-        let forgettable = unhealthy.filter(|&place| self.is_forgettable(pending, place));
+    /// All of those, each with the replica's broker.
+    pub fn obstacles(&self) -> impl Iterator<Item = (PartitionId, (NodeId, Obstacle))> {
+        self.unplaceable.iter().map(|(&id, &it)| (id, it))
+    }
+
+    fn forget_removed_disks(&mut self, pending: &mut PendingImage) {
+        let forgettable = self.outages.disks().filter(|&place| self.is_forgettable(pending, place));
         for place in forgettable.collect::<Vec<_>>() {
             let mut broker = pending.broker(place.broker).clone();
             broker.disks.remove(&place.disk);
@@ -112,19 +138,9 @@ impl Repair {
         }
     }
 
-    fn refresh_links(&mut self, pending: &PendingImage) {
-        let replicas_of = |&id: &PartitionId| {
-            pending.partition(id).replicas.iter().map(move |it| (id, place(it)))
-        };
-        let moving = pending.index().moving.iter().flat_map(replicas_of);
-        let cut_off = moving.filter(|&(id, place)| is_cut_off(pending, id, place.broker));
-        let since = |key| self.cut_off_since.get(&key).copied().unwrap_or(pending.now());
-        self.cut_off_since = cut_off.map(|key| (key, since(key))).collect();
-    }
-
     /// Whether a disk has been taken out of its broker, and nothing is left on it.
     fn is_forgettable(&self, pending: &PendingImage, place: Place) -> bool {
-        let is_long_gone = self.unhealthy_for(pending, place) >= pending.settings().repair_grace
+        let is_long_gone = self.outages.out_for(pending, place) >= pending.settings().repair_grace
             && pending.broker(place.broker).state == BrokerState::Live;
         pending.index().disk(place).partitions.is_empty()
             && match pending.disk_state(place) {
@@ -133,13 +149,9 @@ impl Repair {
             }
     }
 
-    fn unhealthy_for(&self, pending: &PendingImage, place: Place) -> Duration {
-        self.unhealthy_since.get(&place).map_or(Duration::ZERO, |&since| pending.now() - since)
-    }
-
     pub fn action(&self, pending: &PendingImage, place: Place) -> RepairAction {
         let grace_left =
-            pending.settings().repair_grace.saturating_sub(self.unhealthy_for(pending, place));
+            pending.settings().repair_grace.saturating_sub(self.outages.out_for(pending, place));
         match pending.disk_state(place) {
             _ if pending.notes().is_draining(place) => RepairAction::Leave(MoveReason::Drain),
             _ if pending.is_fit(place) => RepairAction::Stay,
@@ -161,44 +173,68 @@ impl Repair {
     fn is_ailing(&self, pending: &PendingImage, disk: Place) -> bool {
         (pending.is_slow(disk) || pending.disk_state(disk) == Some(DiskState::Stalled))
             && pending.cluster().is_up(disk.broker)
-            && self.unhealthy_for(pending, disk) >= AILING_GRACE
+            && self.outages.out_for(pending, disk) >= AILING_GRACE
             && matches!(self.action(pending, disk), RepairAction::Grace(_))
     }
 
-    /// The disks that the controller itself chose as a move's targets, and that have since failed
-    /// or stayed unhealthy or cut off.
-    fn failing_targets(&self, pending: &PendingImage, id: PartitionId) -> Vec<Place> {
-        let partition = pending.partition(id);
-        let Some(moving) =
-            partition.moving.as_ref().filter(|it| it.reason != MoveReason::Requested)
-        else {
-            return Vec::new();
-        };
-        let newcomers = partition.replicas.iter().filter(|it| !moving.original.contains(&it.id));
-        let is_failing = |&place: &Place| {
-            pending.health(place) == Health::Gone
-                || self.unhealthy_for(pending, place) >= NEW_REPLICA_GRACE
-                || (self.cut_off_since.get(&(id, place)))
-                    .is_some_and(|&since| pending.now() - since >= NEW_REPLICA_GRACE)
-        };
-        newcomers.map(place).filter(is_failing).collect()
-    }
-
     /// The disks of the partition's target that it should leave.
-    fn evacuations(
+    fn causes(
         &self,
         pending: &PendingImage,
         id: PartitionId,
         leaving: &Evacuations,
-    ) -> Evacuations {
-        let failing = self.failing_targets(pending, id);
-        let reason = |place| {
-            let of_disk = leaving.get(&place).copied();
-            let is_urgent = failing.contains(&place)
-                || self.is_ailing(pending, place) && depends_on(pending, id, place);
-            Some((place, of_disk.or(is_urgent.then_some(MoveReason::Repair))?))
+    ) -> Vec<(Place, Cause)> {
+        let cause = |replica: &Replica| {
+            let disk = place(replica);
+            let is_needed = || self.is_ailing(pending, disk) && depends_on(pending, id, disk);
+            let is_out = || !pending.partition(id).in_sync().any(|it| it.id == replica.id);
+            let failing = self.targets.verdict(pending, &self.outages, id, replica);
+            match leaving.get(&disk) {
+                _ if pending.moves.trials.get(&disk) == Some(&id) => None,
+                _ if failing.is_some() => failing.map(Cause::Target),
+                Some(&reason) => Some(Cause::Disk(reason)),
+                None if is_needed() => Some(Cause::Disk(MoveReason::Repair)),
+                None => (self.laggards.is_overdue(id, disk) && is_out()).then_some(Cause::Lagging),
+            }
         };
-        target_places(pending.partition(id)).into_iter().filter_map(reason).collect()
+        let target = rules::target(pending.partition(id));
+        target.iter().filter_map(|it| Some((place(it), cause(it)?))).collect()
+    }
+
+    /// Starts to replace as many as possible of the partition's replicas that should go. Fails if any has
+    /// nowhere to go now.
+    fn evacuate(
+        &self,
+        mover: &mut Mover,
+        id: PartitionId,
+        leaving: &Evacuations,
+    ) -> Result<(), (NodeId, Obstacle)> {
+        let mut obstacles = Vec::new();
+        for (disk, cause) in self.causes(mover.pending, id, leaving) {
+            let current = mover.pending.partition(id).moving.as_ref().map(|it| it.reason);
+            let outcome = match cause {
+                // The partition is no worse off where it was.
+                Cause::Target(_)
+                    if matches!(current, Some(MoveReason::Balance | MoveReason::Spread)) =>
+                {
+                    cancel_move(mover.pending, id);
+                    Ok(())
+                }
+                Cause::Disk(reason) => replace(mover, id, disk, reason, None),
+                Cause::Lagging => {
+                    let keeps_up = |it: Place| !self.laggards.is_lagging(it.broker);
+                    replace(mover, id, disk, MoveReason::Repair, Some(&keeps_up))
+                }
+                Cause::Target(failing) => {
+                    match replace(mover, id, disk, MoveReason::Repair, None) {
+                        Err(_) if failing == Failing::Overfilled => withdraw(mover, id, disk),
+                        outcome => outcome,
+                    }
+                }
+            };
+            obstacles.extend(outcome.err().map(|it| (disk.broker, it)));
+        }
+        obstacles.into_iter().min_by_key(|it| it.1).map_or(Ok(()), Err)
     }
 
     fn evacuate_in_order(
@@ -215,10 +251,10 @@ impl Repair {
                 if mover.started.len() >= MOVES_PER_PASS {
                     return;
                 }
-                let outcome = evacuate(mover, id, &self.evacuations(mover.pending, id, leaving));
+                let outcome = self.evacuate(mover, id, leaving);
                 match outcome {
-                    Err(Obstacle::Nowhere) => self.unplaceable.insert(id),
-                    _ => self.unplaceable.remove(&id),
+                    Ok(()) | Err((_, Obstacle::Busy)) => self.unplaceable.remove(&id),
+                    Err(obstacle) => self.unplaceable.insert(id, obstacle),
                 };
                 failures += usize::from(outcome.is_err());
                 if failures == FAILURES_PER_PASS {
@@ -268,9 +304,7 @@ fn short_partitions(pending: &mut PendingImage) -> Vec<PartitionId> {
     for id in topics {
         let before = short.len();
         let partitions = pending.cluster().topic(id).into_iter().flat_map(Topic::partitions);
-        let lacking = partitions.filter(|&(id, partition)| {
-            partition.replication_factor() < possible && !pending.notes().is_pinned(id)
-        });
+        let lacking = partitions.filter(|(_, it)| it.replication_factor() < possible);
         short.extend(lacking.map(|(id, _)| id));
         if possible == default && short.len() == before && pending.notes().is_growing(id) {
             pending.note(Note::Growing(id, false));
@@ -278,57 +312,4 @@ fn short_partitions(pending: &mut PendingImage) -> Vec<PartitionId> {
     }
     short.retain(|&id| pending.partition(id).moving.is_none());
     short
-}
-
-/// Starts to replace as many as possible of the partition's replicas on these disks. Fails if any
-/// has nowhere to go now.
-pub fn evacuate(
-    mover: &mut Mover,
-    id: PartitionId,
-    evacuations: &Evacuations,
-) -> Result<(), Obstacle> {
-    let mut outcome = Ok(());
-    for (&leaving, &reason) in evacuations {
-        let partition = mover.pending.partition(id);
-        let mut places = target_places(partition);
-        let Some(slot) = places.iter().position(|&it| it == leaving) else { continue };
-        let reason = match partition.moving.as_ref().map(|moving| moving.reason) {
-            // These moves keep their reason, so that they are not cancelled as a needless repair
-            // would be.
-            Some(current @ (MoveReason::Requested | MoveReason::Drain)) => current,
-            _ => reason,
-        };
-        let staying = staying_brokers(&places, leaving);
-        let home = match reason == MoveReason::Repair && goes_wide(mover.pending, id, leaving) {
-            true => mover.find_widely(id, &staying, leaving),
-            false => mover.find_target(id, &staying, Some(leaving), |_| true),
-        };
-        match home {
-            Ok(home) => {
-                places[slot] = home;
-                mover.start(id, &places, reason);
-            }
-            Err(obstacle) => outcome = Err(obstacle),
-        }
-    }
-    outcome
-}
-
-/// Whether the replica's broker runs, and has lost the disk without a successor. An operator's choice
-/// of brokers stands, and so does a move's, which may have a former replica to go back to.
-fn goes_wide(pending: &PendingImage, id: PartitionId, disk: Place) -> bool {
-    !matches!(pending.disk_state(disk), None | Some(DiskState::Replaced | DiskState::Full))
-        && pending.cluster().is_up(disk.broker)
-        && !is_path_taken(pending, disk)
-        && !pending.notes().is_pinned(id)
-        && pending.partition(id).moving.is_none()
-}
-
-fn add_replica(mover: &mut Mover, id: PartitionId) {
-    let mut places = target_places(mover.pending.partition(id));
-    let staying: Vec<_> = places.iter().map(|place| place.broker).collect();
-    if let Ok(home) = mover.find_target(id, &staying, None, |_| true) {
-        places.push(home);
-        mover.start(id, &places, MoveReason::Repair);
-    }
 }

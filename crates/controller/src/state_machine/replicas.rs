@@ -1,11 +1,13 @@
 //! Handles what heartbeats say about single replicas: ISR proposals and election candidates.
 
-use hawser_model::NodeId;
-use hawser_model::metadata::Replica;
+use hawser_model::metadata::{Partition, Replica};
+use hawser_model::{NodeId, ReplicaId};
 use hawser_protocol::peer::control::{Candidate, Joiner, Proposal};
 
 use super::index::place;
+use super::mover::cancel_move;
 use super::pending::PendingImage;
+use super::reporter::EventText;
 use crate::rules::{self, Health};
 
 pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Proposal) {
@@ -25,11 +27,38 @@ pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Pr
             .is_some_and(|replica| is_same_run(pending, replica, joiner))
     };
     let join: Vec<_> = proposal.join.iter().filter(is_unchanged).map(|it| it.replica_id).collect();
-    pending.revise(proposal.partition, |partition, view| {
+    let (id, asked) = (proposal.partition, proposal);
+    let must_go_back = asked.ends_move && would_cost_a_copy(pending, asked, &join);
+    let proposal = &Proposal { ends_move: asked.ends_move && !must_go_back, ..asked.clone() };
+    pending.revise(id, |partition, view| {
         // Even if nothing is granted, the leader must learn that the matter is settled.
         partition.version = partition.version.next();
         rules::grant(partition, proposal, &join, view);
     });
+    if must_go_back {
+        cancel_move(pending, id);
+        let why = "its new replicas cannot all stay in sync, as across a broken link".to_owned();
+        pending.log_event(EventText::move_given_up(&pending.name(id), why));
+    }
+}
+
+/// Whether the end of the move, once the rules have settled it, would leave fewer copies in sync than there
+/// are without it, and than its target has. The leader sees to that as far as the metadata shows it, but
+/// knows nothing of the links between other brokers. A move can always go back to where it began.
+fn would_cost_a_copy(pending: &PendingImage, proposal: &Proposal, join: &[ReplicaId]) -> bool {
+    let id = proposal.partition;
+    let settled = |ends_move| {
+        let (mut partition, view) = (pending.partition(id).clone(), pending.view(id));
+        rules::grant(&mut partition, &Proposal { ends_move, ..proposal.clone() }, join, &view);
+        pending.settle(id, &mut partition);
+        partition
+    };
+    let in_sync = |it: &Partition| rules::brokers_in_sync(it.replicas.iter());
+    let (ended, moving) = (settled(true), &pending.partition(id).moving);
+    moving.as_ref().is_some_and(|it| it.target != it.original)
+        && ended.moving.is_none()
+        && in_sync(&ended) < ended.replicas.len()
+        && in_sync(&ended) < in_sync(&settled(false))
 }
 
 fn is_same_run(pending: &PendingImage, replica: &Replica, joiner: &Joiner) -> bool {

@@ -7,14 +7,14 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::metadata::{MoveReason, ReplicaState};
+use hawser_model::metadata::MoveReason;
 use hawser_model::{PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Place, Plan};
 
 use super::index::place;
 use super::limits::check_limit_on_replicas;
-use super::mover::{Mover, Queue, plan_of, target_places};
+use super::mover::{Mover, Queue, Vacancy, plan_of, target_places};
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::placement::usable_brokers;
@@ -52,9 +52,9 @@ pub fn set_replication_factor(
     let targets =
         due.iter().map(|it| resize(&mut trial, it.0, factor)).collect::<Outcome<Vec<_>>>()?;
     let mut mover = Mover::new(pending, Queue::Unlimited);
-    due.iter()
-        .zip(targets)
-        .for_each(|(it, places)| mover.start(it.0, &places, MoveReason::Requested));
+    for (it, places) in due.iter().zip(targets) {
+        mover.start(it.0, &places, MoveReason::Requested).expect("it has started on the copy");
+    }
     let mut plan = plan_of(mover.pending, &mover.started);
     if pending.notes().is_growing(id) {
         pending.note(Note::Growing(id, false));
@@ -68,29 +68,32 @@ pub fn set_replication_factor(
 }
 
 fn resize(mover: &mut Mover, id: PartitionId, factor: usize) -> Outcome<Vec<Place>> {
+    let name = mover.pending.name(id);
+    let refusal = || {
+        let why = format!("no further broker has a healthy disk with space for {name}");
+        reject(ErrorCode::InvalidReplicaAssignment, why)
+    };
     let mut places = target_places(mover.pending.partition(id));
     while places.len() != factor {
         let (pending, brokers) =
             (&*mover.pending, Vec::from_iter(places.iter().map(|it| it.broker)));
         if places.len() > factor {
-            let is_in_sync = |at: Place| {
-                let replicas = &pending.partition(id).replicas;
-                replicas.iter().any(|it| place(it) == at && it.state == ReplicaState::InSync)
-            };
+            let is_in_sync = |at: Place| pending.partition(id).in_sync().any(|it| place(it) == at);
             let least_needed = (0..places.len()).min_by_key(|&slot| {
                 let in_its_rack = in_rack_of(pending.cluster(), brokers[slot], &brokers);
                 let load = pending.index().broker(brokers[slot]).load;
-                (is_in_sync(places[slot]), slot == 0, Reverse((in_its_rack.max(1), load)))
+                let worth = (is_in_sync(places[slot]), pending.is_fit(places[slot]), slot == 0);
+                (worth, Reverse((in_its_rack.max(1), load)))
             });
             places.remove(least_needed.expect("it has replicas"));
-        } else if let Ok(home) = mover.find_target(id, &brokers, None, |_| true) {
-            places.push(home);
         } else {
-            let why =
-                format!("no further broker has a healthy disk with space for {}", pending.name(id));
-            return reject(ErrorCode::InvalidReplicaAssignment, why);
+            let vacancy = Vacancy::beside(id, brokers, MoveReason::Requested);
+            let Ok(home) = mover.find_target(&vacancy, |_| true) else { return refusal() };
+            places.push(home);
         }
     }
-    mover.start(id, &places, MoveReason::Requested);
-    Ok(places)
+    match mover.start(id, &places, MoveReason::Requested) {
+        Ok(()) => Ok(places),
+        Err(_) => refusal(),
+    }
 }

@@ -11,8 +11,11 @@
 //! or its waits are several times theirs and have lasted, or it stalls again and again where few others do. So brokers that are late by turns, as on a crowded machine, excuse each other. No disk is marked if
 //! that would make more than a fifth of the brokers, rounded up, have a marked one. The marks are in
 //! the metadata. A new controller knows no more than those, and starts each probation afresh.
+//!
+//! A disk that repair has emptied is trusted again only once it has passed a [`trial`].
 
 mod testimony;
+mod trial;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,9 +26,10 @@ use hawser_protocol::peer::admin::{Place, Slowness};
 use hawser_protocol::peer::control::DebtReport;
 
 use self::testimony::Testimony;
+use self::trial::{Trial, Verdict};
 use super::leadership::Shares;
 use super::pending::PendingImage;
-use super::repair::places_of;
+use super::repair::{Laggards, places_of};
 use super::reporter::EventText;
 use super::traffic::Meters;
 use crate::rules::Health;
@@ -60,6 +64,15 @@ struct Probation {
     length: Duration,
     last_slow: Instant,
     slowness: Slowness,
+    /// Whether its own replicas have kept up with any write since it was last slow.
+    is_tried: bool,
+    trial: Trial,
+}
+
+impl Probation {
+    fn new(length: Duration, now: Instant, slowness: Slowness) -> Self {
+        Self { length, last_slow: now, slowness, is_tried: false, trial: Trial::default() }
+    }
 }
 
 impl SlowDisks {
@@ -76,14 +89,24 @@ impl SlowDisks {
         pending.is_slow(place).then(known)
     }
 
-    pub fn run(&mut self, pending: &mut PendingImage, shares: &mut Shares, meters: &Meters) {
+    pub fn run(
+        &mut self,
+        pending: &mut PendingImage,
+        shares: &mut Shares,
+        meters: &Meters,
+        laggards: &Laggards,
+    ) {
         if !pending.cluster().marks_slow_disks() {
             return;
         }
         self.reports.retain(|&from, _| pending.cluster().is_up(from));
-        self.probations.retain(|_, it| pending.now() - it.last_slow < FORGOTTEN_AFTER);
+        self.probations.retain(|&disk, it| {
+            pending.is_slow(disk) || pending.now() - it.last_slow < FORGOTTEN_AFTER
+        });
+        trial::call_off_disturbed(pending);
         let testimony = Testimony::new(pending, &self.reports);
-        let marked = pending.cluster().brokers().filter(|it| has_mark(it));
+        let marked =
+            pending.cluster().brokers().filter(|it| it.disks.values().any(|it| it.is_slow));
         for id in Vec::from_iter(marked.map(|it| it.id)) {
             self.review_marks(pending, &testimony, id);
         }
@@ -99,7 +122,8 @@ impl SlowDisks {
             }
         }
         let late = late.into_iter().map(|it| it.1).filter(|it| it.stands_out);
-        let suspects = late.chain(relapsed.into_iter().map(DebtReport::none)).collect();
+        let untimed = relapsed.into_iter().chain(laggards.fallen_disks(pending));
+        let suspects = late.chain(untimed.map(DebtReport::none)).collect();
         self.mark_the_slowest(pending, suspects, shares, meters);
     }
 
@@ -134,11 +158,11 @@ impl SlowDisks {
         shares: &mut Shares,
         meters: &Meters,
     ) {
-        let has_room =
-            live_brokers(pending).filter(|it| has_mark(it)).count() < most_slow_brokers(pending);
+        let has_room = live_brokers(pending).filter(|it| has_mark(pending, it)).count()
+            < most_slow_brokers(pending);
         outliers.retain(|it| {
             may_be_marked(pending, it.place)
-                && (has_room || has_mark(pending.broker(it.place.broker)))
+                && (has_room || has_mark(pending, pending.broker(it.place.broker)))
         });
         let Some(worst) = outliers.iter().max_by_key(|it| it.percent) else { return };
         let id = worst.place.broker;
@@ -148,7 +172,7 @@ impl SlowDisks {
         for &place in &places {
             let doubled = self.probations.get(&place).map(|it| 2 * it.length);
             let length = doubled.unwrap_or(FIRST_PROBATION).min(LONGEST_PROBATION);
-            self.probations.insert(place, Probation { length, last_slow: pending.now(), slowness });
+            self.probations.insert(place, Probation::new(length, pending.now(), slowness));
         }
         shares.note_mark(pending, meters, id);
         set_marks(pending, &places, true, |paths| {
@@ -158,28 +182,45 @@ impl SlowDisks {
 
     /// A disk that stalls must keep up for twice as long as it has between stalls.
     fn review_marks(&mut self, pending: &mut PendingImage, testimony: &Testimony, id: NodeId) {
-        let (now, mut recovered) = (pending.now(), Vec::new());
-        for place in places_of(pending.broker(id)).filter(|&it| pending.is_slow(it)) {
-            let inherited = Probation {
-                length: FIRST_PROBATION,
-                last_slow: now,
-                slowness: Slowness::default(),
-            };
+        let (now, mut recovered, mut untried) = (pending.now(), Vec::new(), Vec::new());
+        let marked = places_of(pending.broker(id)).filter(|&it| pending.is_slow(it));
+        for place in Vec::from_iter(marked) {
+            let inherited = Probation::new(FIRST_PROBATION, now, Slowness::default());
             let probation = self.probations.entry(place).or_insert(inherited);
             let worst = testimony.worst_about(place);
             probation.slowness = worst.map(|it| slowness_in(&it.1)).unwrap_or_default();
             let between_stalls = self.stalls.get(&place).map(|it| it.longest_gap);
             probation.length = probation.length.max(2 * between_stalls.unwrap_or_default());
-            if !testimony.keeps_up(pending, place) || pending.health(place) == Health::Degraded {
-                probation.last_slow = now;
-                continue;
+            if !probation.trial.is_running() {
+                if !testimony.keeps_up(pending, place) || pending.health(place) == Health::Degraded
+                {
+                    (probation.last_slow, probation.is_tried) = (now, false);
+                    continue;
+                }
+                probation.is_tried |= testimony.has_timed(place) && !is_empty(pending, place);
+                let left = probation.length.saturating_sub(now - probation.last_slow);
+                // Idle replicas that are to stay rejoin their ISRs at no cost, and are timed there.
+                let is_left = is_empty(pending, place) || pending.moves.given_up.contains(&place);
+                if probation.is_tried || !is_left {
+                    probation.slowness.returns_in_seconds = Some(left.as_secs_f64().ceil() as u64);
+                    recovered.extend(left.is_zero().then_some(place));
+                    continue;
+                } else if left > FIRST_PROBATION {
+                    continue;
+                }
             }
-            let left = probation.length.saturating_sub(now - probation.last_slow);
-            probation.slowness.returns_in_seconds = Some(left.as_secs_f64().ceil() as u64);
-            recovered.extend(left.is_zero().then_some(place));
+            match probation.trial.advance(pending, testimony, place) {
+                Verdict::Passed => recovered.push(place),
+                Verdict::Untried => untried.push(place),
+                Verdict::Open => {}
+            }
         }
         if !recovered.is_empty() {
             set_marks(pending, &recovered, false, |paths| EventText::disks_kept_up(id, paths));
+        }
+        if !untried.is_empty() {
+            untried.iter().for_each(|&it| pending.doubt(it));
+            set_marks(pending, &untried, false, |paths| EventText::disks_untried(id, paths));
         }
     }
 }
@@ -196,8 +237,13 @@ fn may_be_marked(pending: &PendingImage, place: Place) -> bool {
     !pending.is_slow(place) && pending.health(place) >= Health::Degraded
 }
 
-fn has_mark(broker: &Broker) -> bool {
-    broker.disks.values().any(|it| it.is_slow)
+/// The mark of a disk that has been emptied takes no replica out of an ISR, so it does not count.
+fn has_mark(pending: &PendingImage, broker: &Broker) -> bool {
+    places_of(broker).any(|it| pending.is_slow(it) && !is_empty(pending, it))
+}
+
+fn is_empty(pending: &PendingImage, disk: Place) -> bool {
+    pending.index().disk(disk).partitions.len() <= pending.moves.trials.contains_key(&disk).into()
 }
 
 fn slowness_in(debt: &DebtReport) -> Slowness {

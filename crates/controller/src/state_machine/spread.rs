@@ -2,16 +2,15 @@
 //!
 //! # Invariant
 //!
-//! Each move spreads its partition better, and the balancer makes none that spreads one worse, so
-//! the two never undo each other's work. Replicas that an operator put in one rack stay there.
+//! Each move spreads its partition better, and no move for balance or relief spreads one worse, so
+//! they never undo each other's work. Replicas that an operator put in one rack stay there.
 
 use hawser_model::PartitionId;
 use hawser_model::metadata::{MoveReason, ReplicaState};
 
 use super::index::place;
-use super::mover::{Mover, Obstacle, staying_brokers, target_places};
+use super::mover::{Mover, Obstacle, Vacancy};
 use super::pending::PendingImage;
-use super::placement::FILLING_PERCENT;
 use super::racks::{in_rack_of, most_in_one_rack, settled_brokers};
 
 /// Bounds the work of one pass, for example while a rack is down and no replica can go there.
@@ -53,13 +52,8 @@ fn spread(mover: &mut Mover, id: PartitionId) -> Result<(), Obstacle> {
         (in_its_rack, replica.state != ReplicaState::InSync, load)
     });
     let leaving = place(leaving.expect("a partition has replicas"));
-    let mut places = target_places(partition);
-    // On a disk that is filling up, the replica would only be moved away again.
-    let bytes = pending.index().size(id).bytes;
-    let has_space = |disk| mover.projected_percent(disk, bytes) < FILLING_PERCENT;
+    let vacancy = Vacancy::new(pending, id, Some(leaving), MoveReason::Spread);
     let homes = pending.racks().better_brokers(pending.cluster(), &holding);
-    let home = mover.find_among(id, homes, &staying_brokers(&places, leaving), has_space)?;
-    places.iter_mut().filter(|place| **place == leaving).for_each(|place| *place = home);
-    mover.start(id, &places, MoveReason::Spread);
-    Ok(())
+    let home = mover.find_among(&vacancy, homes, |_| true)?;
+    mover.fill(&vacancy, home)
 }

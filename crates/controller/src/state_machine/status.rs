@@ -16,7 +16,7 @@ use super::disks::Disks;
 use super::drain::removals;
 use super::gaps::{gaps_that_no_replica_can_fill, lacks_source, name_absent_replicas};
 use super::index::place;
-use super::mover::{describe_move, staying_brokers, target_places};
+use super::mover::{Obstacle, describe_move, staying_brokers, target_places};
 use super::offline::{awaited_for_election, offline_causes};
 use super::pending::PendingImage;
 use super::placement::listed_disks;
@@ -114,6 +114,7 @@ impl StatusSources<'_> {
             spare_brokers: spare_brokers.into_iter().collect(),
             moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
             removals: removals(pending, self.progress, self.repair),
+            move_obstacles: self.move_obstacles(),
             is_provisional: !self.progress.knows_all_gaps(pending),
             rebalancing: pending.notes().is_rebalancing(),
             clocks,
@@ -247,10 +248,9 @@ impl StatusSources<'_> {
     /// What will bring a replica, or its replacement, into sync.
     fn awaited_for_replica(&self, id: PartitionId, replica: &Replica) -> String {
         let Some(fault) = self.progress.fault(self.pending, replica) else {
-            return broken_link(self.pending, self.pending.partition(id), replica)
-                .unwrap_or_else(|| format!("the replica on broker {} to catch up", replica.node));
+            return self.awaited_on_healthy_disk(id, replica);
         };
-        let nowhere = "its replica has nowhere to go; add or undrain a disk or broker";
+        let nowhere = format!("its replica {}", Obstacle::Nowhere.describe());
         match self.repair.action(self.pending, place(replica)) {
             RepairAction::Stay
                 if self
@@ -264,18 +264,51 @@ impl StatusSources<'_> {
                 )
             }
             RepairAction::Stay => fault,
-            RepairAction::Leave(_) if self.repair.is_unplaceable(id) => {
-                format!("{fault}, and {nowhere}")
-            }
             RepairAction::Grace(_) if !self.has_disk_to_rebuild_on(id, replica) => {
                 format!("{fault}; unless it comes back, {nowhere}")
             }
-            RepairAction::Leave(_) => format!("{fault}; its replica waits its turn to be rebuilt"),
+            RepairAction::Leave(_) => match self.repair.obstacle(id) {
+                Some(obstacle) => format!("{fault}, and its replica {}", obstacle.describe()),
+                None => format!("{fault}; its replica {}", Obstacle::Busy.describe()),
+            },
             RepairAction::Grace(left) => {
                 format!("{fault}; its replica is rebuilt in {} s", left.as_secs())
             }
             RepairAction::SelfHealingIsOff => format!("{fault}; self-healing is off, so drain it"),
         }
+    }
+
+    fn awaited_on_healthy_disk(&self, id: PartitionId, replica: &Replica) -> String {
+        let awaited = broken_link(self.pending, self.pending.partition(id), replica)
+            .unwrap_or_else(|| format!("the replica on broker {} to catch up", replica.node));
+        let laggards = &self.repair.laggards;
+        if laggards.is_overdue(id, place(replica)) {
+            let obstacle = self.repair.obstacle(id).unwrap_or(Obstacle::Busy);
+            return format!("{awaited}; it is to be replaced, and {}", obstacle.describe());
+        }
+        let Some(time) = laggards.stuck_for(self.pending, replica.id) else { return awaited };
+        let outlook = match self.pending.settings().self_heal {
+            false => "self-healing is off, so move it",
+            true if laggards.is_shared => "so many brokers lag that none is replaced",
+            true => "is replaced after controller.repair_grace",
+        };
+        format!("{awaited}; it has gained nothing for {} s, and {outlook}", time.as_secs())
+    }
+
+    /// One line for each broker and obstacle.
+    fn move_obstacles(&self) -> Vec<String> {
+        let mut counts = BTreeMap::new();
+        let is_known = |it: &(PartitionId, _)| self.pending.cluster().partition(it.0).is_some();
+        for (id, cause) in self.repair.obstacles().filter(is_known) {
+            counts.entry(cause).or_insert((id, 0)).1 += 1;
+        }
+        let describe = |((broker, obstacle), (first, count)): ((_, Obstacle), (_, usize))| {
+            let (name, why) = (self.pending.name(first), obstacle.describe());
+            let others =
+                if count > 1 { format!(", like {} more there,", count - 1) } else { String::new() };
+            format!("The replica of {name} on broker {broker}{others} {why}")
+        };
+        counts.into_iter().take(LONGEST_LIST).map(describe).collect()
     }
 
     /// Whether a healthy disk could take the replica's place.
@@ -304,7 +337,15 @@ impl StatusSources<'_> {
                 None => remaining_bytes += plan.bytes,
             }
         }
-        let stalled = self.progress.stall_reason(self.pending, partition);
+        let stalled = self.progress.stall_reason(self.pending, partition).or_else(|| {
+            let is_stuck = |it: &&Replica| {
+                it.state != ReplicaState::InSync
+                    && self.repair.laggards.stuck_for(self.pending, it.id).is_some()
+            };
+            let is_awaited = |it: &&Replica| remaining_bytes == 0 || partition.is_newcomer(it.id);
+            let stuck = partition.replicas.iter().filter(is_stuck).find(is_awaited)?;
+            Some(format!("it waits for {}", self.awaited_on_healthy_disk(id, stuck)))
+        });
         let eta_seconds = (stalled.is_none() && bytes_per_second > 0)
             .then(|| remaining_bytes.div_ceil(bytes_per_second));
         MoveStatus {

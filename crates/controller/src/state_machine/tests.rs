@@ -8,8 +8,9 @@ use hawser_model::metadata::{
 };
 use hawser_model::{DiskId, FeatureLevel, FeatureLevels, Instant, NodeId, Nonce, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::admin::{Layout, NewTopic};
+use hawser_protocol::peer::admin::{Layout, NewTopic, Place};
 use hawser_protocol::peer::control::{Registration, WitnessReport};
+use hawser_storage::fs::Space;
 
 use super::brokers::{Admission, Sessions};
 use super::features::raise_feature_level;
@@ -21,6 +22,8 @@ use super::{PendingImage, topics};
 use crate::Settings;
 use crate::heard::HeardController;
 use crate::image::MetadataImage;
+
+pub const EMPTY: Space = Space { total_bytes: 1 << 50, free_bytes: 1 << 50 };
 
 /// Four live brokers with a disk each, and one partition on the first three.
 fn cluster() -> (PendingImage, PartitionId) {
@@ -39,6 +42,7 @@ fn cluster() -> (PendingImage, PartitionId) {
         };
         broker.disks.insert(DiskId::new(1), disk);
         pending.put_broker(broker);
+        pending.set_space(Place { broker: id, disk: DiskId::new(1) }, EMPTY);
     }
     let layout = Layout::Assigned(vec![[1, 2, 3].map(NodeId::new).to_vec()]);
     let topic = NewTopic { name: "scans".to_owned(), layout, settings: Default::default() };
@@ -88,14 +92,14 @@ fn a_dead_brokers_replica_is_rebuilt_only_after_the_grace_period() {
     let dead = place(&pending.partition(id).replicas[2]);
     Sessions::new(&pending).peer_down(&mut pending, dead.broker);
 
-    repair.run(&mut pending);
+    repair.run(&mut pending, &Default::default());
     pending.advance(pending.now() + (grace - Duration::from_secs(1)));
-    repair.run(&mut pending);
+    repair.run(&mut pending, &Default::default());
     assert_eq!(repair.action(&pending, dead), RepairAction::Grace(Duration::from_secs(1)));
     assert_eq!(pending.partition(id).moving, None);
 
     pending.advance(pending.now() + Duration::from_secs(1));
-    repair.run(&mut pending);
+    repair.run(&mut pending, &Default::default());
     assert!(pending.partition(id).replicas.iter().any(|replica| replica.node == NodeId::new(4)));
 }
 

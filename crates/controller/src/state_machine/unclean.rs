@@ -14,7 +14,7 @@ mod survivor;
 use std::ops::Range;
 
 use hawser_model::metadata::{
-    OffsetSkip, Partition, Replica, ReplicaState, Topic, Truncation, WriteOff,
+    MoveReason, OffsetSkip, Partition, Replica, ReplicaState, Topic, Truncation, WriteOff,
 };
 use hawser_model::{
     LeaderEpoch, LogPosition, Offset, OffsetSet, PartitionId, ReplicaId, intersection,
@@ -27,7 +27,7 @@ use self::survivor::choose_survivor;
 use super::gaps::gaps_that_no_replica_can_fill;
 use super::in_doubt::Tearing;
 use super::index::place;
-use super::mover::{Mover, Queue, staying_brokers, target_places};
+use super::mover::{Mover, Queue, Vacancy, target_places};
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
@@ -381,8 +381,8 @@ pub fn unclean_election_command(pending: &PendingImage, id: PartitionId) -> Stri
 fn home_for_empty_replica(pending: &mut PendingImage, id: PartitionId) -> Outcome<Place> {
     let places = target_places(pending.partition(id));
     let mover = Mover::new(pending, Queue::Unlimited);
-    let home =
-        |&it: &Place| mover.find_target(id, &staying_brokers(&places, it), Some(it), |_| true);
+    let vacancy = |it| Vacancy::new(mover.pending, id, Some(it), MoveReason::Repair);
+    let home = |&it: &Place| mover.find_target(&vacancy(it), |_| true);
     let nowhere = || reject(ErrorCode::EligibleLeadersNotAvailable, "no disk can take a replica");
     places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
 }

@@ -223,14 +223,32 @@ fn drain(arguments: &Drain) -> Result<()> {
         |place: Place| brokers.contains(&place.broker) && disk.is_none_or(|it| it == place.disk);
     let is_ours = |moving: &MoveStatus| moving.plan.leaving.iter().copied().any(is_drained);
     options.carry_out(operation, is_ours, |status| {
-        let disks = status.brokers.iter().flat_map(|it| it.disks.iter().map(|disk| (it.id, disk)));
-        disks
-            .filter(|&(broker, disk)| is_drained(Place { broker, disk: disk.id }))
-            .all(|(_, disk)| disk.replicas == 0)
+        has_drain_ended(&occupied_disks(&brokers, disk, status))
     })
 }
 
-fn confirm_listed(brokers: &BTreeSet<NodeId>, status: &Status) -> Result<()> {
+fn has_drain_ended(occupied: &[&DiskStatus]) -> bool {
+    occupied.is_empty() || occupied.iter().any(|it| !it.draining)
+}
+
+/// Those of the brokers' disks that have replicas, or `only` one of them.
+fn occupied_disks<'a>(
+    brokers: &BTreeSet<NodeId>,
+    only: Option<DiskId>,
+    status: &'a Status,
+) -> Vec<&'a DiskStatus> {
+    let named = status.brokers.iter().filter(|it| brokers.contains(&it.id));
+    let disks = named.flat_map(|it| &it.disks).filter(|it| only.is_none_or(|only| it.id == only));
+    disks.filter(|it| it.replicas > 0).collect()
+}
+
+fn confirm_drained(
+    brokers: &BTreeSet<NodeId>,
+    disk: Option<DiskId>,
+    status: &Status,
+) -> Result<()> {
+    let left: u32 = occupied_disks(brokers, disk, status).iter().map(|it| it.replicas).sum();
+    ensure!(left == 0, "the drain was cancelled, with {} left", show::count(left, "replica"));
     match brokers.iter().find(|&&id| status.brokers.iter().all(|it| it.id != id)) {
         Some(broker) => bail!(
             "broker {broker} has been removed, so its replicas may not have moved; see `hawser status`"
@@ -380,10 +398,12 @@ impl OperationOptions {
             | Operation::SetReplicationFactor { .. } => self.confirm_arrival(operation),
             Operation::RemoveBroker(broker) => confirm_removal(broker, &self.target.status()?),
             Operation::Rebalance => confirm_targets(&plan, &self.target.status()?),
-            Operation::Drain { broker, .. } => {
-                confirm_listed(&[broker].into(), &self.target.status()?)
+            Operation::Drain { broker, disk } => {
+                confirm_drained(&[broker].into(), disk, &self.target.status()?)
             }
-            Operation::DrainBrokers(brokers) => confirm_listed(&brokers, &self.target.status()?),
+            Operation::DrainBrokers(brokers) => {
+                confirm_drained(&brokers, None, &self.target.status()?)
+            }
             _ => Ok(()),
         })
     }
@@ -484,6 +504,14 @@ mod tests {
         let (replaced, online) = (("/a/disk", DiskState::Replaced), ("/a/disk", Online));
         assert_eq!(removed(&[online, replaced][..]), Some(vec![DiskId::new(101)]));
         assert_eq!(removed(&[online, replaced, ("/b/disk", Absent)][..]), None);
+    }
+
+    #[test]
+    fn a_drain_has_ended_once_its_disks_are_empty_or_no_longer_draining() {
+        let undrained = DiskStatus { replicas: 3, ..listed(&[("/a", Online)]).remove(0) };
+        let draining = DiskStatus { draining: true, ..undrained.clone() };
+        assert!(has_drain_ended(&[]) && has_drain_ended(&[&draining, &undrained]));
+        assert!(!has_drain_ended(&[&draining]));
     }
 
     #[test]

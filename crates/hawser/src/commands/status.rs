@@ -245,6 +245,9 @@ fn summary(status: &Status) -> String {
         text += "\nRack spread returns once each rack has a live broker with free space. If \
                  controller.self_heal is off, run `hawser rebalance`";
     }
+    for obstacle in &status.move_obstacles {
+        text += &format!("\n{}", hawser_model::text::escape_line(obstacle));
+    }
     for removal in &status.removals {
         text += &format!(
             "\nBroker {} is being removed, with {} left to rebuild. Keep its disks until then",

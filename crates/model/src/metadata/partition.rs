@@ -280,17 +280,19 @@ impl Partition {
     }
 
     /// Whether a replica belongs outside the ISR for being slow. It does if the in-sync replicas that
-    /// are not slow meet min ISR and are on at least two brokers, unless a move is waiting for it.
+    /// are not slow meet min ISR and are on at least two brokers. So no move gives up a copy for it.
     pub fn does_without(&self, replica: &Replica, is_slow: impl Fn(&Replica) -> bool) -> bool {
-        let is_awaited = |moving: &Move| {
-            let is_new = |id: &&ReplicaId| !moving.original.contains(id);
-            let has_joined = |id: &ReplicaId| self.in_sync().any(|it| it.id == *id);
-            moving.target.contains(&replica.id)
-                && (is_new(&&replica.id) || moving.target.iter().filter(is_new).all(has_joined))
-        };
         is_slow(replica)
             && count_brokers(self.in_sync().filter(|it| !is_slow(it))) >= self.min_isr.max(2).into()
-            && !self.moving.as_deref().is_some_and(is_awaited)
+    }
+
+    /// Whether a move is adding this replica.
+    pub fn is_newcomer(&self, id: ReplicaId) -> bool {
+        self.moving.as_ref().is_some_and(|it| it.target.contains(&id) && !it.original.contains(&id))
+    }
+
+    pub fn is_under_replicated(&self) -> bool {
+        count_brokers(self.in_sync()) < self.replication_factor()
     }
 
     /// Whether this state has no holder that was not one in `earlier`, and still lists every

@@ -118,10 +118,11 @@ impl Leader {
         for peer in &mut self.peers {
             let durable = peer.durable();
             let lag = peer.lag.observe(durable, if peer.is_electable() { pace } else { own }, now);
-            let is_new = self.confirmed.moving.as_ref().is_some_and(|moving| {
-                let id = &peer.replica.id;
-                moving.target.contains(id) && !moving.original.contains(id)
-            });
+            // Commits would wait in vain for one that may not join.
+            let is_new = self.confirmed.is_newcomer(peer.replica.id)
+                && !self
+                    .confirmed
+                    .does_without(&peer.replica, |it| cluster.is_slow(it.node, it.disk));
             if is_new && !peer.is_in_sync() && cluster.is_healthy(&peer.replica) {
                 let newcomer = peer.newcomer.get_or_insert_default();
                 lag.inspect(|&lag| newcomer.note_lag(lag, timeout / NEAR_SHARE, timeout));

@@ -252,6 +252,11 @@ impl Siege {
 
     /// Away from the besieged broker if there are brokers enough, and otherwise to another disk.
     fn demand_move(&self, sim: &mut Sim, partition: PartitionId) {
+        // No move ends on a disk that the storm has left marked as slow, until its probation is over.
+        sim.run_at_most(2 * LONGEST_STALL, |sim| {
+            let others = sim.cluster().brokers().filter(|it| it.id != self.broker);
+            others.flat_map(|it| it.disks.values()).all(|it| !it.is_slow)
+        });
         let mut brokers = self.others(sim);
         brokers = sim.dice.shuffled(brokers);
         brokers.retain(|&it| sim.cluster().broker(it).is_some_and(Broker::is_up));

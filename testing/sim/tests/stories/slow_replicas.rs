@@ -1,5 +1,6 @@
 //! A disk, a broker or a link that is much slower than its peers stops holding up commits, and is named.
 
+mod moves;
 mod needed;
 mod shared;
 mod starved;
@@ -344,21 +345,6 @@ fn replicas_that_stay_slow_past_the_repair_grace_are_rebuilt_elsewhere() {
         assert_eq!(fleet.smallest_isr(), 3);
         fleet.sim.audit();
     }
-}
-
-#[test]
-fn a_move_ends_although_it_keeps_a_slow_replica_or_adds_one() {
-    let mut fleet = Fleet::new(4);
-    fleet.pace_disks(C, SLOW);
-    fleet.does_without(C);
-    // These are on A, B and C, and on D, A and B.
-    for id in [fleet.partitions[0], fleet.partitions[3]] {
-        reassign(&mut fleet.sim, id, [C, D, B]);
-        assert!(
-            fleet.write_until(seconds(15), |it| it.sim.partition(id).moving.is_none()).is_some()
-        );
-    }
-    fleet.does_without(C);
 }
 
 /// Four brokers, of which A has had these disks emptied for their slowness. Also returns a partition that is

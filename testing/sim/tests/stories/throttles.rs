@@ -49,3 +49,19 @@ fn records_that_are_still_in_the_leaders_memory_keep_to_a_throttle() {
     let setup = Setup { storage: Options::default(), brokers: 4, ..Setup::default() };
     keeps_to_its_throttle(setup, "follower");
 }
+
+#[test]
+fn a_partition_that_is_short_of_a_copy_is_not_throttled() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
+    throttle(&mut sim, "follower", BATCH_BYTES / 10);
+    for number in 0..BATCHES {
+        sim.write(&truck.pack(&format!("{number:0BATCH_BYTES$}")));
+    }
+    reassign(&mut sim, scans, [A, B, D]);
+    sim.run_for(seconds(2));
+
+    sim.kill(B, Crash);
+    sim.run_for(seconds(5));
+
+    assert_eq!(sim.state(scans, D), Some(InSync));
+}

@@ -16,7 +16,7 @@ use super::layout::{Layout, Partition};
 use super::survey::is_movable;
 use crate::state_machine::anchors::Anchor;
 use crate::state_machine::index::place;
-use crate::state_machine::mover::{Mover, Obstacle, is_cut_off};
+use crate::state_machine::mover::{Mover, Obstacle};
 
 /// Where one partition's replicas are, and where they are to be, in order of preference.
 pub struct Change {
@@ -67,17 +67,9 @@ impl Change {
         if self.joining().any(|it| mover.is_busy(it)) {
             return Err(Obstacle::Busy);
         }
-        let can_take = |disk: Place| {
-            pending.is_fit(disk)
-                && !pending.notes().is_draining(disk)
-                && mover.has_free_space(id, disk)
-                && !is_cut_off(pending, id, disk.broker)
-        };
         let is_as_planned = is_movable(pending, id, partition)
-            && partition.replicas.iter().map(place).eq(self.from.iter().copied())
-            && self.joining().all(can_take);
-        is_as_planned
-            .then(|| mover.start(id, &self.to, MoveReason::Balance))
-            .ok_or(Obstacle::Nowhere)
+            && partition.replicas.iter().map(place).eq(self.from.iter().copied());
+        let has_started = is_as_planned && mover.start(id, &self.to, MoveReason::Balance).is_ok();
+        has_started.then_some(()).ok_or(Obstacle::Nowhere)
     }
 }

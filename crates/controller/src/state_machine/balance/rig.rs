@@ -21,7 +21,7 @@ use crate::state_machine::mover::target_places;
 use crate::state_machine::pending::PendingImage;
 use crate::state_machine::progress::ReplicaProgress;
 use crate::state_machine::racks::most_in_one_rack;
-use crate::state_machine::tests::registration;
+use crate::state_machine::tests::{EMPTY, registration};
 use crate::state_machine::topics::create_topics;
 use crate::{Settings, rules};
 
@@ -80,6 +80,8 @@ impl Rig {
         };
         broker.disks = (0..self.disks).map(|it| (DiskId::new(it), disk(it))).collect();
         pending.put_broker(broker);
+        (0..self.disks)
+            .for_each(|it| pending.set_space(Place { broker: id, disk: DiskId::new(it) }, EMPTY));
         id
     }
 

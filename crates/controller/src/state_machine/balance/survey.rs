@@ -175,7 +175,7 @@ pub fn is_movable(pending: &PendingImage, id: PartitionId, partition: &Partition
 
 fn disk(pending: &PendingImage, place: Place, broker: usize) -> Disk {
     let (stays, space) = (!pending.notes().is_draining(place), pending.space(place));
-    let is_open = stays && pending.is_fit(place);
+    let is_open = stays && pending.is_fit(place) && pending.is_trusted(place);
     Disk {
         place,
         broker,

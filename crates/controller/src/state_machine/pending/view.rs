@@ -98,6 +98,10 @@ impl Environment for View<'_> {
         self.pending.is_slow(place(replica))
     }
 
+    fn may_fail_again(&self, replica: &Replica) -> bool {
+        !self.pending.is_trusted(place(replica))
+    }
+
     fn are_linked(&self, one: NodeId, other: NodeId) -> bool {
         self.pending.are_linked(one, other)
     }

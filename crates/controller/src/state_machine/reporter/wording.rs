@@ -126,6 +126,18 @@ impl EventText {
         Self::new(Severity::Warning, title, format!("{}: {slowness}", list(paths))).about(&[broker])
     }
 
+    pub fn disks_untried(broker: NodeId, paths: &[String]) -> Self {
+        let title = format!("{} of broker {broker} may still be slow", count_disks(paths.len()));
+        let detail =
+            "nothing is written that could show it, so balancing passes it over for an hour";
+        Self::new(Severity::Warning, title, format!("{}: {detail}", list(paths))).about(&[broker])
+    }
+
+    pub fn move_given_up(partition: &str, why: String) -> Self {
+        let title = format!("the move of {partition} will not reach its target");
+        Self::new(Severity::Warning, title, why)
+    }
+
     pub fn disks_kept_up(broker: NodeId, paths: &[String]) -> Self {
         let verb = if paths.len() == 1 { "is" } else { "are" };
         let title =

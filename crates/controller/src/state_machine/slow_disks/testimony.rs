@@ -45,7 +45,7 @@ impl Testimony {
     pub fn new(pending: &PendingImage, reports: &BTreeMap<NodeId, Vec<DebtReport>>) -> Self {
         let mut about = BTreeMap::<_, Vec<_>>::new();
         for (&from, debts) in reports {
-            let is_credible = !has_mark(pending.broker(from));
+            let is_credible = !has_mark(pending, pending.broker(from));
             for debt in debts.iter().filter(|it| is_credible || it.place.broker == from) {
                 about.entry(debt.place.broker).or_default().push((from, *debt));
             }
@@ -88,6 +88,11 @@ impl Testimony {
         let [against, in_favour] = [false, true]
             .map(|verdict| reports.clone().filter(|it| it.1.keeps_pace == Some(verdict)).count());
         !is_late && (against == 0 || in_favour > against)
+    }
+
+    /// Whether any leader has lately timed a write on this marked disk.
+    pub fn has_timed(&self, place: Place) -> bool {
+        self.about(place.broker).iter().any(|it| it.1.place == place && it.1.keeps_pace.is_some())
     }
 
     pub fn worst_about(&self, place: Place) -> Option<&Accusation> {

@@ -26,6 +26,8 @@ pub struct Broker {
     pub log_end: u64,
     /// While this is set, this broker's replicas never catch up.
     pub lagging: bool,
+    /// The brokers that this one cannot reach.
+    pub unreachable: Vec<NodeId>,
     pub lacks_token_keys: bool,
     pub writes_held_for: Duration,
     /// In each report, of each partition that it leads and that has a size.
@@ -41,6 +43,8 @@ pub struct Disk {
     pub position: u64,
     pub closed_by: Option<BrokerEpoch>,
     pub total_bytes: u64,
+    /// What another program keeps on its file system.
+    pub foreign_bytes: u64,
 }
 
 /// What the process holds in memory.
@@ -168,7 +172,7 @@ impl Broker {
             rights_age: run.rights_age,
             upload_lag: None,
             set_aside: Vec::new(),
-            unreachable: Vec::new(),
+            unreachable: self.unreachable.clone(),
             tunnels: Vec::new(),
             dead_letter_obstacle: None,
             unreached_controllers: Vec::new(),
@@ -195,11 +199,12 @@ impl Broker {
     fn describe_disks(&self, cluster: &Cluster, data: &Data, heartbeat: &mut Heartbeat) {
         let known = &cluster.broker(self.id).expect("it is registered").disks;
         for (slot, disk) in self.disks.iter().enumerate() {
-            let Disk { id, disk_session, state, position, closed_by, total_bytes } = *disk;
+            let Disk { id, disk_session, state, position, closed_by, total_bytes, foreign_bytes } =
+                *disk;
             let path = format!("disk-{slot}");
             let is_here = |id| cluster.partition(id).is_some_and(|it| self.holds(it, disk));
             let used: u64 = data.sizes.iter().filter(|it| is_here(*it.0)).map(|it| it.1).sum();
-            let free_bytes = total_bytes.saturating_sub(used);
+            let free_bytes = total_bytes.saturating_sub(used + foreign_bytes);
             if known.get(&id).is_some_and(|known| known.disk_session == disk_session) {
                 let report =
                     DiskReport { disk: id, disk_session, state, position, total_bytes, free_bytes };
@@ -301,11 +306,10 @@ fn propose(
     let joiner = |replica: &Replica| {
         let broker = cluster.broker(replica.node)?;
         let disk_session = broker.disks.get(&replica.disk)?.disk_session;
-        (cluster.is_healthy(replica) && (data.can_catch_up)(replica)).then_some(Joiner {
-            replica_id: replica.id,
-            broker_epoch: broker.broker_epoch,
-            disk_session,
-        })
+        let is_too_slow = partition.does_without(replica, |it| cluster.is_slow(it.node, it.disk));
+        (cluster.is_healthy(replica) && (data.can_catch_up)(replica) && !is_too_slow).then_some(
+            Joiner { replica_id: replica.id, broker_epoch: broker.broker_epoch, disk_session },
+        )
     };
     let join: Vec<_> = outside.clone().filter_map(joiner).collect();
     let may_release = partition.meets_min_isr() && outside.clone().any(|it| it.state.is_holder());

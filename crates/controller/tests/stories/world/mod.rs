@@ -236,7 +236,9 @@ impl World {
     /// Returns the message that a broker would send now, and leaves it to the caller to deliver it.
     pub fn next_message(&mut self, id: NodeId) -> (Option<NodeId>, FromBroker) {
         let can_catch_up = |replica: &Replica| {
-            self.brokers.get(&replica.node).is_some_and(|it| it.run.is_some() && !it.lagging)
+            self.brokers
+                .get(&replica.node)
+                .is_some_and(|it| it.run.is_some() && !it.lagging && !it.unreachable.contains(&id))
         };
         let data = Data {
             can_catch_up: &can_catch_up,

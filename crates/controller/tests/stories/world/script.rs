@@ -87,6 +87,7 @@ impl World {
             witness: None,
             log_end: 0,
             lagging: false,
+            unreachable: Vec::new(),
             lacks_token_keys: false,
             writes_held_for: Duration::ZERO,
             traffic: Default::default(),
@@ -104,6 +105,7 @@ impl World {
             position: 0,
             closed_by: None,
             total_bytes: 1000 * GIB,
+            foreign_bytes: 0,
         }
     }
 
@@ -121,6 +123,11 @@ impl World {
         let disks = vec![self.new_disk(), self.new_disk()];
         let broker = self.broker(id);
         (broker.disks, broker.witness, broker.log_end) = (disks, None, 0);
+    }
+
+    pub fn break_link(&mut self, one: NodeId, other: NodeId) {
+        self.broker(one).unreachable.push(other);
+        self.broker(other).unreachable.push(one);
     }
 
     pub fn stop_cleanly(&mut self, id: NodeId) {

@@ -31,7 +31,7 @@ pub fn follow(
             Ok(status) if have_ended(&status) => break,
             Ok(status) => {
                 let ours: Vec<_> = status.moves.iter().filter(|it| is_ours(it)).collect();
-                draw(&bar, &ours);
+                draw(&bar, &ours, status.move_obstacles.first());
                 if target.json {
                     println!("{}", json!({ "moves": ours }));
                 }
@@ -53,17 +53,17 @@ pub fn follow(
     Ok(())
 }
 
-fn draw(bar: &ProgressBar, moves: &[&MoveStatus]) {
+fn draw(bar: &ProgressBar, moves: &[&MoveStatus], obstacle: Option<&String>) {
     let done: u64 = moves.iter().map(|it| it.done_bytes).sum();
     let total = done + moves.iter().map(|it| it.remaining_bytes).sum::<u64>();
     bar.set_length(total.max(1));
     bar.set_position(done);
     let slowest = moves.iter().max_by_key(|it| (it.stalled.is_some(), it.eta_seconds));
     bar.set_message(match slowest {
-        None => {
-            "waiting for other moves to end, or for a disk with free space; see `hawser status`"
-                .to_owned()
-        }
+        None => obstacle.map_or_else(
+            || "waiting for other moves to end; see `hawser status`".to_owned(),
+            |it| escape_line(it),
+        ),
         Some(slowest) => format!(
             "{} of {} in {}; {}: {}",
             show::bytes(done),

@@ -57,6 +57,9 @@ pub struct Status {
     pub is_provisional: bool,
     #[serde(default)]
     pub removals: Vec<Removal>,
+    /// Why repairs and drains cannot begin their moves, in words for the operator.
+    #[serde(default)]
+    pub move_obstacles: Vec<String>,
     pub clocks: ClockStatus,
     pub transactions: TransactionStatus,
     pub features: FeatureStatus,
@@ -302,6 +305,7 @@ hawser_format::schema! {
         70 removals: Vec<Removal> [optional],
         75 uploads: Vec<(NodeId, UploadLag)> [optional],
         77 dead_letter_obstacles: std::collections::BTreeSet<String> [since 6, ignorable],
+        120 move_obstacles: Vec<String> [since 7, ignorable],
     }
     struct OfflineCause { 0 partitions: u32, 1 text: String, 2 resume: Option<Resume> }
     struct SetAsideRecords {
