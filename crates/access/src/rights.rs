@@ -111,7 +111,7 @@ impl Rights {
         operation: Operation,
         topic: &str,
     ) -> Result<(), Rejection> {
-        if self.allows(operation, Resource::Cluster) {
+        if !Topic::is_set_aside_name(topic) && self.allows(operation, Resource::Cluster) {
             return Ok(());
         }
         self.demand(operation, Resource::Topic(topic))

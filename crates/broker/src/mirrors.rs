@@ -12,7 +12,7 @@ use std::time::Duration;
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::Committed;
 use hawser_mirror::calls::{
-    Answer, Call, CopiedLog, CopiedOffset, GroupChange, Holding, LastBatch, Led, Run,
+    Answer, Call, CopiedLog, CopiedOffset, GroupChange, Holding, LastBatch, Led, Run, Scanned,
 };
 use hawser_mirror::comparison::Excerpt;
 use hawser_model::metadata::{MirrorState, Topic};
@@ -105,6 +105,10 @@ impl Mirrors {
                 let read = |(place, it)| read(env, replicas, it, max_bytes, || wait(place));
                 Answer::Excerpts(wanted.into_iter().enumerate().map(read).collect())
             }
+            Call::ReadHeaders(wanted) => {
+                let read = |(place, it)| read_headers(env, replicas, it, || wait(place));
+                Answer::Headers(wanted.into_iter().enumerate().map(read).collect())
+            }
             Call::CopyOffsets(groups) => {
                 if env.view.cluster.topic_named(Topic::GROUPS).is_none() {
                     coordinators.create_topic::<Groups>(env, Waiter::Nobody);
@@ -133,7 +137,7 @@ impl Mirrors {
                             let topics = groups.share_topics(&group);
                             let has_other_topics =
                                 topics.into_iter().flatten().any(|(&topic, _)| {
-                                    cluster.topic(topic).is_some()
+                                    cluster.topic(topic).is_some_and(|it| !it.is_set_aside())
                                         && !is_copy(PartitionId { topic, index: 0 })
                                 });
                             let is_share_group = topics.is_some();
@@ -163,6 +167,11 @@ impl Mirrors {
                 all[place].as_mut().expect("it was being read").chunk = Some(chunk)
             }
             (Answer::Excerpts(all), _) => all[place] = None,
+            (Answer::Headers(all), Outcome::ReadHeaders(found)) => {
+                let it = all[place].as_mut().expect("it was being read");
+                (it.headers, it.rest.start) = (found.headers, found.end);
+            }
+            (Answer::Headers(all), _) => all[place] = None,
         }
         self.answer_unless_waiting(env, id, (answer, waits - 1));
     }
@@ -248,6 +257,30 @@ fn read(
         replicas.read(env, replica_id, range, query, wait());
     }
     Some(Excerpt { log, chunk: None, marked_from: Offset::ZERO })
+}
+
+/// A log that has never had a transaction is not read.
+fn read_headers(
+    env: &mut Env,
+    replicas: &mut ReplicaManager,
+    (led, from): (Led, Offset),
+    wait: impl FnOnce() -> Waiter,
+) -> Option<Scanned> {
+    let (Leading { replica_id, log, .. }, CopiedLog { start, end, .. }) =
+        find(env.view, replicas, led)?;
+    let from =
+        if log.may_have_had_producers() { from.max(start) } else { from.max(log.committed()) };
+    let range = from..log.committed();
+    let mut scanned = Scanned { headers: Vec::new(), rest: from..end };
+    if range.is_empty() {
+        return Some(scanned);
+    }
+    let in_memory = log.in_memory(range.clone()).filter(|_| !log.is_remote(from));
+    match in_memory.map(|all| all.map(|it| it.header).collect()) {
+        Some(headers) => (scanned.headers, scanned.rest.start) = (headers, range.end),
+        None => replicas.read(env, replica_id, range, Query::Headers(Priority::Client), wait()),
+    }
+    Some(scanned)
 }
 
 fn last_batch(view: &View, batch @ Batch { header, .. }: &Batch) -> LastBatch {

@@ -135,6 +135,7 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
             | MirrorChange::Trouble { .. }
             | MirrorChange::Strays(_)
             | MirrorChange::Hide(_)
+            | MirrorChange::Cuts(_)
             | MirrorChange::Reseal { .. }
             | MirrorChange::Show { .. }
             | MirrorChange::Close { .. }

@@ -313,6 +313,7 @@ impl ReplicaManager {
             }
             (task @ ConfirmSettings(_), _) => env.ask(Request::Barrier, WAIT_FOR_SETTINGS, task),
             (RaiseCompactionGoal { replica_id, epoch, before, settings }, outcome) => {
+                let before = self.compactable_end(env.view, replica_id, before);
                 let Some(hosted) = self.replicas.edit(replica_id) else { return };
                 hosted.compacting.confirms_goal_until = Instant::default();
                 let topic = env.view.cluster.topic(hosted.replica.partition.topic);
@@ -371,7 +372,7 @@ impl ReplicaManager {
                 .is_some_and(|it| it.mirrored().is_some())
         });
         let before = copy.map_or(before, |it| before.min(it.compacting.source_compacted));
-        let now = env.view.now();
+        let (before, now) = (self.compactable_end(env.view, replica_id, before), env.view.now());
         let leading = self.replicas.as_leading(replica_id).filter(|it| {
             it.hosted.compacting.confirms_goal_until <= now
                 && it.log.next_compaction_goal(before).is_some()
@@ -384,6 +385,11 @@ impl ReplicaManager {
             let task = ReplicaTask::RaiseCompactionGoal { replica_id, epoch, before, settings };
             env.ask(Request::Barrier, WAIT_FOR_SETTINGS, task);
         }
+    }
+
+    fn compactable_end(&self, view: &View, replica_id: ReplicaId, before: Offset) -> Offset {
+        let Some(Leading { log, .. }) = self.replicas.as_leading(replica_id) else { return before };
+        self.replicas.decided_end(&view.cluster, replica_id, log.marks().clean..before)
     }
 
     pub fn report_torn_elsewhere(

@@ -25,6 +25,7 @@ use hawser_storage::Neighbourhood;
 
 use self::shard::Shard;
 pub use self::shard::{Access, PREFETCHED, Post};
+pub use self::torn::sought_in;
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
 use crate::event::DiskSlot;

@@ -10,6 +10,7 @@
 
 mod expiry;
 mod lag;
+mod notes;
 mod policy;
 mod proposals;
 mod purges;
@@ -206,7 +207,7 @@ impl Tier {
 
     pub fn tick(&mut self, env: &mut Env, replicas: &Replicas, disks: &Disks) {
         let (broker, partitions) =
-            (env.view.config.id, self.lag.tick(env.view, replicas, &self.uploads));
+            (env.view.config.id, self.lag.tick(env.view, replicas, &mut self.uploads));
         if !partitions.is_empty() {
             let horizons = Horizons {
                 partitions,

@@ -149,7 +149,9 @@ impl Policy {
     }
 
     pub(crate) fn admit_deletion(&self, name: &str) -> Result<(), Rejection> {
-        let Some(pattern) = matching(&self.protected_topics, name) else { return Ok(()) };
+        let names = [name].into_iter().chain(Topic::former_name(name));
+        let mut patterns = names.filter_map(|it| matching(&self.protected_topics, it));
+        let Some(pattern) = patterns.next() else { return Ok(()) };
         let why = format!(
             "topic '{name}' cannot be deleted: {KEY_PREFIX}protected_topics has '{pattern}'"
         );

@@ -18,7 +18,7 @@ pub use group::Group;
 pub use hawser_node::client::{Connection, Member, Membership, Resource, check};
 pub use login::{Login, mechanism, read_password};
 pub use producer::{Producer, Receipt, record_time};
-pub use target::{ControllersWait, Target};
+pub use target::{ControllersWait, HttpPort, Target};
 
 pub fn name_of(topic: &MetadataResponseTopic) -> &str {
     topic.name.as_ref().map_or("", |name| name.as_str())

@@ -6,10 +6,11 @@
 //! that the call names, and only at the end of the log. So a fetch that was in flight during a failover, a
 //! pause or a promotion changes nothing.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{LeaderEpoch, Offset, PartitionId, ProducerId};
-use hawser_protocol::batch::{Batch, Dating, Likeness};
+use hawser_protocol::batch::{Batch, BatchHeader, Dating, Likeness};
 
 use crate::comparison::Excerpt;
 
@@ -26,6 +27,9 @@ pub enum Call {
     Append(Vec<Run>),
     /// Committed batches, from each of these offsets on. Answered with [`Answer::Excerpts`].
     Read { wanted: Vec<(Led, Offset)>, max_bytes: u32 },
+    /// Committed batches' headers, from each of these offsets on, also of a mirror that is not running. Answered with
+    /// [`Answer::Headers`].
+    ReadHeaders(Vec<(Led, Offset)>),
     /// For groups that this broker coordinates. It also creates `__consumer_offsets` if need be.
     CopyOffsets(Vec<GroupChange>),
     /// The offsets in that mirror's topics, of the groups in that partition of `__consumer_offsets`. Answered with
@@ -40,9 +44,18 @@ pub enum Answer {
     Logs(Vec<Option<CopiedLog>>),
     /// `None` for a partition that cannot be read now.
     Excerpts(Vec<Option<Excerpt>>),
+    /// The same.
+    Headers(Vec<Option<Scanned>>),
     /// For each group, one of Kafka's error codes.
     Groups(Vec<i16>),
     Holdings(Result<Vec<(String, Holding)>, i16>),
+}
+
+#[derive(Debug)]
+pub struct Scanned {
+    pub headers: Vec<BatchHeader>,
+    /// What is left of the log, committed or not.
+    pub rest: Range<Offset>,
 }
 
 #[derive(Debug)]

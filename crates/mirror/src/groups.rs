@@ -5,6 +5,8 @@
 //! No copied offset lies beyond the committed end of the copy, where a consumer would be reset or would skip
 //! the records that take those offsets after a forced promotion.
 
+use std::collections::BTreeSet;
+
 use hawser_model::dynamic::{DynamicSetting, Values};
 use hawser_model::metadata::Cluster;
 use hawser_model::share::{COPY_DEAD_LETTERS, DEAD_LETTER_TOPIC, ShareSettings};
@@ -36,6 +38,20 @@ pub fn in_copies(
         }));
     }
     offsets
+}
+
+/// Whether the source has deleted an offset that was copied, or a share group's start. A group of the other kind that
+/// has taken the name is no successor. A start that is `untold` is unknown, and not deleted.
+pub fn is_gone(
+    (topic, index): (&str, u32),
+    was_shared: bool,
+    source: &GroupOffsets,
+    untold: Option<&BTreeSet<(String, u32)>>,
+) -> bool {
+    match source.get(topic).and_then(|it| it.get(&index)) {
+        Some((_, metadata)) => metadata.is_none() != was_shared,
+        None => !was_shared || untold.is_none_or(|it| !it.contains(&(topic.to_owned(), index))),
+    }
 }
 
 /// Leaves out the partitions whose high watermark here is not known.
@@ -111,6 +127,26 @@ mod tests {
         assert_eq!(edits(letters("dlq.jobs", "true"), Values::new()), 2);
         assert_eq!(edits(Values::new(), letters("dlq.jobs", "true")), 0);
         assert_eq!(edits(letters("dlq.other", "false"), letters("dlq.jobs", "true")), 0);
+    }
+
+    #[test]
+    fn a_start_that_the_source_cannot_tell_stays_and_one_of_another_kind_of_group_goes() {
+        let with = |metadata| {
+            GroupOffsets::from([("jobs".into(), [(0, (Offset::ZERO, metadata))].into())])
+        };
+        let (starts, offsets, none) = (with(None), with(Some(String::new())), GroupOffsets::new());
+        let untold = BTreeSet::from([("jobs".to_owned(), 0)]);
+        for (was_shared, source, untold, expected) in [
+            (true, &none, Some(&untold), false),
+            (true, &none, None, true),
+            (true, &starts, None, false),
+            (true, &offsets, None, true),
+            (false, &starts, None, true),
+            (false, &none, Some(&untold), true),
+            (false, &offsets, None, false),
+        ] {
+            assert_eq!(is_gone(("jobs", 0), was_shared, source, untold), expected, "{source:?}");
+        }
     }
 
     #[test]

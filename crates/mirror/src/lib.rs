@@ -16,6 +16,8 @@
 //! | [`samples`] | by which names it shows whether the source hides topics or groups |
 //! | [`bans`] | which changes of the source's ACLs may have been made for the cut-over |
 //! | [`progress`] | from [`survey`]s of both clusters, whether the copy has caught up |
+//! | [`rounds`] | how far the copies are known to have whole transactions |
+//! | [`endings`] | which transactions a forced promotion leaves in doubt |
 //! | [`history`] | what a reversal would lose |
 
 pub mod bans;
@@ -23,11 +25,13 @@ pub mod calls;
 pub mod caution;
 pub mod compaction;
 pub mod comparison;
+pub mod endings;
 pub mod excerpts;
 pub mod fetcher;
 pub mod groups;
 pub mod history;
 pub mod progress;
+pub mod rounds;
 pub mod samples;
 pub mod survey;
 pub mod topics;

@@ -104,6 +104,9 @@ pub struct End {
     /// How many offsets the log has beyond that. Under `min.insync.replicas`, Kafka acknowledges `acks=1` and holds them back.
     #[serde(default)]
     pub uncommitted: u64,
+    /// It is asked for after the high watermark, and before the log's end.
+    #[serde(default)]
+    pub last_stable: Offset,
 }
 
 impl Survey {

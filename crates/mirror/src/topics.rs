@@ -252,7 +252,8 @@ pub fn configs(
             }));
             continue;
         };
-        let here = setting.value_in(&defaults);
+        // What no source dictates stays as it is here, also through a reversal.
+        let here = setting.value_in(copy.filter(|_| !Origin::dictates(name)).unwrap_or(&defaults));
         let is_usable = || defaults.overridden([(name.to_owned(), value.to_owned())].into());
         let is_in_force = copy.is_none_or(|it| setting.value_in(it) == value);
         match setting.value {

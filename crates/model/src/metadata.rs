@@ -36,7 +36,7 @@ pub use evidence::{
 };
 pub use intents::{Intent, Intents, Sought};
 pub use mirror::{
-    Concealed, Findings, Halt, HaltCause, Mirror, MirrorState, Origin, Selection, Source,
+    Concealed, Cut, Findings, Halt, HaltCause, Mirror, MirrorState, Origin, Selection, Source,
     SourceLogin, SourceTls, SourceTopicId,
 };
 pub use partition::{

@@ -61,6 +61,10 @@ pub const MIRRORS: &str = "/api/mirrors";
 pub const MIRROR_SOURCE: &str = "/api/mirror-source/{name}";
 /// The same for a promotion, with the offsets that are pending. That takes a question for each group and partition.
 pub const MIRROR_SOURCE_IN_FULL: &str = "/api/mirror-source-in-full/{name}";
+/// POST a mirror's name to a broker, which records how far it knows that mirror's transactions to be whole.
+pub const MIRROR_CUTS: &str = "/mirror-cuts";
+/// GET from a broker: the `Endings` of the copies that it leads, by topic and partition.
+pub const MIRROR_ENDINGS: &str = "/api/mirror-endings/{name}";
 /// POST a [`Source`] and the partitions that are `Wanted` to a broker, for `Digests` of that cluster's records.
 pub const MIRROR_DIGESTS: &str = "/mirror-digests";
 /// POST a [`NewMirror`] to a broker, for a [`MirrorPlan`].
@@ -147,6 +151,9 @@ pub struct RestorePlan {
     pub source: hawser_model::metadata::Source,
     /// Whether any of the topic's partitions has several histories.
     pub is_forked: bool,
+    /// What the restores of its cluster's other topics have given up.
+    #[serde(default)]
+    pub given_up: Vec<(hawser_model::metadata::SourceTopicId, hawser_model::metadata::Loss)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

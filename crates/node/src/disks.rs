@@ -8,8 +8,8 @@
 //! `Unreadable` once, so that the broker does not wait for it, and `Opening` again once it is open.
 
 pub mod folders;
-mod fstab;
-mod mounts;
+pub mod fstab;
+pub mod mounts;
 pub mod pressure;
 
 use std::collections::BTreeMap;

@@ -10,6 +10,7 @@
 //! | `mirror-sample` | finds how far the source has compacted |
 //! | `mirror-topics` | on one broker only: looks for new topics, partitions and configs |
 //! | `mirror-permits` | on that same broker: follows ACLs and quotas |
+//! | `mirror-cuts` | on that same broker: finds how far the copies' transactions are whole |
 //! | `mirror-groups` | copies the offsets of the groups that this broker coordinates, and share groups' configs |
 //! | `mirror-troubles` | records in the metadata what the others keep failing at |
 //! | `mirror-strays` | in place of all those, after the promotion: notices writes at the source |
@@ -21,6 +22,7 @@
 
 mod comparing;
 mod confirmed;
+mod cuts;
 mod fetching;
 mod group_configs;
 mod groups;
@@ -143,6 +145,7 @@ impl Mirrors {
                 worker.spawn("mirror-sample", sampling::sample);
                 worker.spawn("mirror-topics", topics::follow);
                 worker.spawn("mirror-permits", permits::follow);
+                worker.spawn("mirror-cuts", cuts::follow);
                 worker.spawn("mirror-groups", groups::copy);
                 worker.spawn("mirror-troubles", |worker, _, _| worker.record_troubles());
                 worker

@@ -12,6 +12,7 @@ mod receipts;
 mod returned;
 mod roll;
 mod signer;
+mod strays;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};

@@ -91,12 +91,15 @@ pub enum Command {
         broker: NodeId,
         horizons: Horizons,
     },
-    /// Finds the transactions that a restore by this plan must leave in doubt.
+    /// Finds the transactions that a restore by this plan must leave in doubt. For a plan without partitions, it
+    /// finds those of the folder that `given_up` adds.
     Doubts {
         folder: TopicFolder,
         plan: Box<Source>,
         /// Whether any of its partitions has several histories.
         is_forked: bool,
+        /// What the restores of its cluster's other topics have given up.
+        given_up: Vec<(TopicFolder, Loss)>,
     },
 }
 
@@ -115,10 +118,24 @@ pub struct Write {
     pub object: Option<NewObject>,
     pub topic: TopicDescription,
     pub withheld: Withheld,
+    /// What the leader has noted of its log. It must be empty before [`Write::NOTES_LEVEL`], and not after.
+    pub notes: Vec<Note>,
+}
+
+impl Write {
+    pub const NOTES_LEVEL: FeatureLevel = FeatureLevel::new(7);
+}
+
+/// Every transactional batch that the partition had committed by the cluster time `at` is before `end`. Unlike a
+/// batch's stamp, this time errs early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Note {
+    pub end: Offset,
+    pub at: Timestamp,
 }
 
 /// A leader's word that every transactional batch and marker which its partition had committed by the cluster time
-/// `at` is before `uploaded_end`.
+/// `at` is before `uploaded_end`. With [`Offset::MAX`], it only shows that the partition exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Horizon {
     pub folder: TopicFolder,

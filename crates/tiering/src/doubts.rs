@@ -7,32 +7,33 @@
 //! # Invariant
 //!
 //! A transaction that is not listed has all its batches, and its marker, in the objects of every tiered partition that
-//! it wrote to, unless that partition's topic has no object at all.
+//! it wrote to. Whichever topic is restored, the same markers decide, so one that is listed is listed in all its parts.
 
 mod holes;
 mod scan;
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use hawser_model::metadata::{Doubts, ManifestName, Source, TopicFolder};
+use hawser_model::metadata::{Doubts, Loss, ManifestName, Source, TopicFolder};
 use hawser_model::{Offset, ProducerId, Timestamp};
 
 use self::holes::Part;
 use self::scan::{Commit, Wanted};
-use crate::command::{Failure, Horizons};
+use crate::command::{Failure, Horizon, Horizons};
 use crate::horizons;
 use crate::keys::{signs_folder, topic_folder};
-use crate::objects::{Objects, listing};
+use crate::objects::Objects;
+use crate::objects::listing::{self, Forks};
 
 const PARTITIONS_AT_ONCE: usize = 8;
-/// A transaction's markers are sought this far apart. One that is missed can only add to the doubt.
-const MARKERS_APART: Duration = Duration::from_secs(10);
-/// Of another topic's partition, only the end is read: the objects of this much time.
-const OTHERS_READ_FOR: Duration = Duration::from_secs(60);
+/// The search begins so much before the first hole, which spares most restores a second one.
+const HEAD_START: Duration = Duration::from_secs(10);
+/// Horizons are renewed at least twice as often, for as long as their partitions exist.
+const HORIZON_LASTS: Duration = Duration::from_secs(130);
 /// Each costs some memory. Any further transaction is in doubt without a look.
 const MOST_JUDGED: usize = 2_000_000;
 /// Beyond this many in a partition, a producer's successive transactions are listed as one.
@@ -42,34 +43,33 @@ const MOST_LISTED_SINGLY: usize = 64;
 /// not heeded if the topic `is_forked`.
 pub async fn find(
     objects: &Objects,
-    folder: TopicFolder,
-    plan: &Source,
+    (folder, plan): (TopicFolder, &Source),
     is_forked: bool,
+    given_up: &[(TopicFolder, Loss)],
 ) -> Result<BTreeMap<u32, Doubts>, Failure> {
-    let mut parts = survey(objects, folder, plan, is_forked).await?;
-    let (own, is_alone) = (plan.histories.len(), parts.len() == 1);
-    let wanted = Wanted::by(parts.iter().flat_map(|it| &it.holes), MARKERS_APART);
-    let (room, mut commits) = (Cell::new(MOST_JUDGED), Vec::new());
-    if !is_alone {
-        let scans = parts[..own]
-            .iter_mut()
-            .map(|it| scan::commits(objects, it, &wanted, wanted.since, &room));
-        commits = stream::iter(scans).buffered(PARTITIONS_AT_ONCE).try_collect().await?;
+    let (mut parts, own) = survey(objects, (folder, plan), is_forked, given_up).await?;
+    let mut wanted = Wanted::by(parts.iter().flat_map(|it| &it.holes), HEAD_START);
+    let mut commits = Vec::new();
+    if parts.len() > 1 {
+        commits = scan_all(objects, &mut parts[..own], &wanted).await?;
+        // A transaction's first marker may be anywhere, at any time after its last batch.
+        let first_hole = wanted.since + HEAD_START;
+        let ended_later = commits.iter().flatten().filter(|it| it.at > first_hole);
+        if wanted.reach_back(ended_later.map(|it| it.written_after).min()) {
+            commits = scan_all(objects, &mut parts[..own], &wanted).await?;
+        }
     }
-    let mut of_others: Vec<Vec<Commit>> = Vec::new();
-    if commits.iter().any(|it: &Vec<_>| !it.is_empty()) {
-        let scans = parts[own..].iter_mut().map(|it| {
-            let since = wanted.since.max(it.last_appended_at - OTHERS_READ_FOR);
-            scan::commits(objects, it, &wanted, since, &room)
-        });
-        of_others = stream::iter(scans).buffered(PARTITIONS_AT_ONCE).try_collect().await?;
+    let mut of_others = Vec::new();
+    if commits.iter().any(|it| !it.is_empty()) {
+        wanted.only = Some(commits.iter().flatten().filter_map(Commit::name).collect());
+        of_others = scan_all(objects, &mut parts[own..], &wanted).await?;
     }
 
     // Each batch of a transaction is older than all of its markers, so the first marker counts.
     let mut ended_at = BTreeMap::new();
     for it in commits.iter().chain(&of_others).flatten() {
-        if let Some(serial) = it.serial {
-            let at = ended_at.entry((it.producer, serial.get())).or_insert(it.at);
+        if let Some(name) = it.name() {
+            let at = ended_at.entry(name).or_insert(it.at);
             *at = it.at.min(*at);
         }
     }
@@ -80,7 +80,7 @@ pub async fn find(
     let (mut found, source) = (BTreeMap::new(), topic_folder(folder));
     for (place, part) in parts[..own].iter().enumerate() {
         let is_in_doubt = |it: &Commit| {
-            let known = it.serial.and_then(|serial| ended_at.get(&(it.producer, serial.get())));
+            let known = it.name().and_then(|name| ended_at.get(&name));
             let at = known.copied().unwrap_or(it.at);
             let mut earlier = holes.iter().take_while(|(_, hole)| hole.since < at);
             earlier.any(|&(of, hole)| of != place && hole.may_have_part_of(it.producer, it.serial))
@@ -98,36 +98,79 @@ pub async fn find(
     Ok(found)
 }
 
-/// The plan's partitions, and then those of the cluster's other topics.
+async fn scan_all(
+    objects: &Objects,
+    parts: &mut [Part],
+    wanted: &Wanted,
+) -> Result<Vec<Vec<Commit>>, Failure> {
+    let room = Cell::new(MOST_JUDGED);
+    let scans = parts.iter_mut().map(|it| scan::commits(objects, it, wanted, &room));
+    stream::iter(scans).buffered(PARTITIONS_AT_ONCE).try_collect().await
+}
+
+/// The folder's partitions, then those of the cluster's other topics, and how many are the folder's.
 async fn survey(
     objects: &Objects,
-    folder: TopicFolder,
-    plan: &Source,
+    (folder, plan): (TopicFolder, &Source),
     is_forked: bool,
-) -> Result<Vec<Part>, Failure> {
+    given_up: &[(TopicFolder, Loss)],
+) -> Result<(Vec<Part>, usize), Failure> {
+    let (forks, is_planned) =
+        (Forks::of(objects, folder.cluster).await?, !plan.histories.is_empty());
     let mut all: Vec<(TopicFolder, u32, Option<ManifestName>)> =
         plan.histories.iter().map(|(&index, &manifest)| (folder, index, manifest)).collect();
-    all.extend(listing::partitions_beside(objects, folder).await?);
-    let mut horizons = BTreeMap::<_, Vec<_>>::new();
+    all.extend(listing::partitions_of(objects, &forks, is_planned.then_some(folder)).await?);
     let (_, Horizons { partitions, torn }) =
         horizons::read(objects, folder.cluster, &signs_folder(folder.cluster)).await?;
-    for it in partitions {
+    let unstored = unstored(&partitions, &all).into_iter();
+    all.extend(
+        unstored
+            .filter(|it| it.0 != folder && !forks.has_original_dropped(it.0))
+            .map(|it| (it.0, it.1, None)),
+    );
+    all.sort_by_key(|it| it.0 != folder);
+    let own = all.partition_point(|it| it.0 == folder);
+
+    let (mut horizons, mut losses) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+    for it in partitions.into_iter().filter(|_| !is_forked) {
         horizons.entry((it.folder, it.partition)).or_default().push(it);
+    }
+    let of_others = given_up.iter().filter(|it| it.0 != folder).map(|(of, it)| (*of, it));
+    for (of, it) in plan.losses.iter().map(|it| (folder, it)).chain(of_others) {
+        losses.entry((of, it.partition)).or_default().extend(Some(it).filter(|it| !it.is_expired));
     }
     let parts = all.into_iter().map(|(of, index, manifest)| {
         let end = manifest.map_or(Offset::ZERO, |it| it.end);
-        let valid = horizons
-            .get(&(of, index))
-            .into_iter()
-            .flatten()
-            .filter(|it| !is_forked && it.uploaded_end <= end);
+        let valid =
+            horizons.get(&(of, index)).into_iter().flatten().filter(|it| it.uploaded_end <= end);
         let vouched_at = valid.map(|it| it.at).max().unwrap_or(Timestamp::MIN);
-        let losses = plan.losses_of(index).filter(|it| of == folder && !it.is_expired).collect();
-        Part::of(objects, index, manifest, vouched_at, losses)
+        Part::of(
+            objects,
+            index,
+            manifest,
+            vouched_at,
+            losses.remove(&(of, index)).unwrap_or_default(),
+        )
     });
     let mut parts: Vec<_> = stream::iter(parts).buffered(PARTITIONS_AT_ONCE).try_collect().await?;
-    parts.extend((!torn.is_empty()).then(|| Part::having_lost(torn)));
-    Ok(parts)
+    if is_planned {
+        parts.extend((!torn.is_empty()).then(|| Part::having_lost(torn)));
+    } else {
+        parts.iter_mut().for_each(Part::keep_only_losses);
+    }
+    Ok((parts, own))
+}
+
+/// The partitions that only their horizons tell of, since they had yet to upload anything.
+fn unstored(
+    horizons: &[Horizon],
+    stored: &[(TopicFolder, u32, Option<ManifestName>)],
+) -> BTreeSet<(TopicFolder, u32)> {
+    let stored = BTreeSet::from_iter(stored.iter().map(|it| (it.0, it.1)));
+    let newest = horizons.iter().map(|it| it.at).max().unwrap_or_default();
+    let recent = horizons.iter().filter(|it| it.at + HORIZON_LASTS >= newest);
+    let empty = recent.filter(|it| [Offset::ZERO, Offset::MAX].contains(&it.uploaded_end));
+    empty.map(|it| (it.folder, it.partition)).filter(|it| !stored.contains(it)).collect()
 }
 
 /// Takes a partition's transactions in their producers' order, each with whether it is in doubt. No entry covers one that is not.

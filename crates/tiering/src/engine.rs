@@ -137,8 +137,10 @@ async fn execute(
             horizons::vouch(objects, vouched, broker, horizons).await;
             Ok(Reply::Done)
         }
-        Command::Doubts { folder, plan, is_forked } => {
-            Box::pin(doubts::find(objects, folder, &plan, is_forked)).await.map(Reply::Doubts)
+        Command::Doubts { folder, plan, is_forked, given_up } => {
+            Box::pin(doubts::find(objects, (folder, &plan), is_forked, &given_up))
+                .await
+                .map(Reply::Doubts)
         }
         Command::Topics => listing::topics(objects).await.map(Reply::Topics),
         Command::Purge { folder } => listing::purge(objects, folder).await.map(|()| Reply::Done),

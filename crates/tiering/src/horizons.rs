@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hawser_format::FeatureLevel;
 use hawser_model::metadata::TopicFolder;
-use hawser_model::{MetadataLogId, NodeId};
+use hawser_model::{MetadataLogId, NodeId, Offset};
 use hawser_storage::checksum::long_checksum;
 
 use crate::command::{Failure, Horizon, Horizons};
@@ -34,7 +34,8 @@ const MOST_LISTINGS: usize = 3;
 pub struct Vouched {
     is_known: bool,
     keys: Vec<String>,
-    latest: BTreeMap<(TopicFolder, u32), Horizon>,
+    /// One that only shows that its partition exists replaces no other.
+    latest: BTreeMap<(TopicFolder, u32, bool), Horizon>,
 }
 
 /// The keys that begin with `start`, with the horizons of those that can be read.
@@ -106,9 +107,8 @@ impl Vouched {
             earlier.sort_by_key(|it| it.at);
             self.is_known = true;
         }
-        self.latest.extend(
-            earlier.into_iter().chain(new.partitions).map(|it| ((it.folder, it.partition), it)),
-        );
+        let key = |it: &Horizon| (it.folder, it.partition, it.uploaded_end == Offset::MAX);
+        self.latest.extend(earlier.into_iter().chain(new.partitions).map(|it| (key(&it), it)));
         // One from the future is of a history that the cluster has abandoned for a backup.
         self.latest.retain(|_, it| (now - KEPT_FOR..=now).contains(&it.at));
         let all = Horizons { partitions: self.latest.values().copied().collect(), torn: new.torn };

@@ -31,7 +31,9 @@ mod store;
 mod unended;
 mod write;
 
-pub use command::{Aborted, Command, Failure, Horizon, Horizons, NewObject, ObjectSummary, Reply};
+pub use command::{
+    Aborted, Command, Failure, Horizon, Horizons, NewObject, Note, ObjectSummary, Reply,
+};
 pub use command::{FolderSummary, History, TopicDescription, UNKNOWN_TIME, Withheld, Write};
 pub use engine::{Job, Output, Tiering};
 pub use keys::{copy_mark, drop_mark, fork_mark, object_key, signs_folder, topic_folder};

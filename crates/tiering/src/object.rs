@@ -15,7 +15,7 @@ use hawser_model::{LeaderEpoch, Nonce, Offset, Timestamp};
 use hawser_protocol::batch::Batch;
 use hawser_storage::checksum::long_checksum;
 
-use crate::command::{Aborted, Failure, TopicDescription, UNKNOWN_TIME, Withheld};
+use crate::command::{Aborted, Failure, TopicDescription, UNKNOWN_TIME, Withheld, Write};
 use crate::keys::object_key;
 use crate::manifest::{Entry, Summary};
 
@@ -43,6 +43,17 @@ pub struct Head {
     pub(crate) depth: u64,
     pub(crate) unended: Vec<Unended>,
     pub(crate) withheld: Withheld,
+    /// `None` before [`Write::NOTES_LEVEL`].
+    pub(crate) transactions: Option<TransactionTimes>,
+}
+
+/// What a restore needs to know of the history up to an object's end, in cluster time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransactionTimes {
+    /// A transaction that had ended by then, in any partition, has no later batch or marker in this one.
+    pub whole_until: Timestamp,
+    /// No marker has a later stamp.
+    pub last_marked_at: Timestamp,
 }
 
 /// The log start offset, and what follows from it.
@@ -72,7 +83,9 @@ hawser_format::schema! {
         3 attempt: (Nonce, u64), 4 start: Start, 5 earlier: Vec<Entry>, 6 own: Summary,
         7 blocks: Vec<Block>, 8 aborted: Vec<Aborted>, 9 epochs: Vec<(LeaderEpoch, Offset)>,
         10 base: Option<ManifestName>, 11 depth: u64, 12 unended: Vec<Unended>, 13 withheld: Withheld,
+        140 transactions: Option<TransactionTimes> [since 7],
     }
+    fixed TransactionTimes { whole_until: Timestamp, last_marked_at: Timestamp }
     fixed Start { offset: Offset, epoch: LeaderEpoch, expired_bytes: u64 }
     fixed Block {
         end: Offset, position: u32, bytes: u32, batches: u32, greatest_time: Timestamp,
@@ -93,7 +106,8 @@ fn decode<T: Format>(bytes: &[u8], checksum: u64) -> Result<T, String> {
 
 impl Head {
     pub(crate) fn encode(&self) -> (ManifestName, Bytes) {
-        let bytes = hawser_format::encode(self, FeatureLevel::OLDEST);
+        let level = self.transactions.map_or(FeatureLevel::OLDEST, |_| Write::NOTES_LEVEL);
+        let bytes = hawser_format::encode(self, level);
         (self.name(bytes.len() as u32, long_checksum(&bytes)), bytes)
     }
 
@@ -112,6 +126,12 @@ impl Head {
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = &Summary> {
         self.earlier.iter().map(|it| &it.summary).chain([&self.own])
+    }
+
+    pub(crate) fn last_marked_at(&self) -> Timestamp {
+        let last_appended_at =
+            self.runs().map(|it| it.last_appended_at).fold(Timestamp::MIN, Timestamp::max);
+        self.transactions.map_or(last_appended_at, |it| it.last_marked_at)
     }
 
     pub(crate) fn greatest_time(&self) -> Option<Timestamp> {

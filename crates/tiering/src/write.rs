@@ -9,13 +9,14 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use hawser_model::metadata::{ManifestName, Uploaded};
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
+use hawser_protocol::batch::Kind;
 
 use crate::cache::Key;
-use crate::command::{Failure, NewObject, UNKNOWN_TIME, Write};
+use crate::command::{Failure, NewObject, Note, UNKNOWN_TIME, Write};
 use crate::condition::{fetch_head, fetch_key};
 use crate::keys::{object_key, spare_key};
 use crate::manifest::{Entry, Summary, carry};
-use crate::object::{Block, Head, Start};
+use crate::object::{Block, Head, Start, TransactionTimes};
 use crate::objects::{Objects, blame_root, head_memory_bytes};
 use crate::store::Request;
 
@@ -23,11 +24,13 @@ use crate::store::Request;
 const PARTS_PER_CHECK: usize = 8;
 
 pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure> {
-    let Write { folder, partition, base, lost_base, start, object, topic, withheld } = write;
+    let Write { folder, partition, base, lost_base, start, object, topic, withheld, notes } = write;
     let start = base.map_or(start, |base| base.start.max(start));
     let from = base.map_or(start, |base| base.end.max(start));
     let (mut earlier, mut epochs, mut bytes, mut kept_start) = (Vec::new(), Vec::new(), 0, None);
     let (mut depth, mut unended) = (0, Vec::new());
+    let mut times =
+        TransactionTimes { whole_until: Timestamp::MIN, last_marked_at: Timestamp::MIN };
     let made_from = match (base, &lost_base) {
         (Some(base), Some(_)) if start < base.end && objects.has_lost_head(base).await? => {
             objects.stand_in(base).await?.or(Some(base))
@@ -43,6 +46,8 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
         epochs.extend(head.epochs.last());
         (bytes, depth) = (head.own.bytes.end, head.depth.saturating_add(1));
         unended.clone_from(&head.unended);
+        times.whole_until = head.transactions.map_or(Timestamp::MIN, |it| it.whole_until);
+        times.last_marked_at = head.last_marked_at();
         let at_end = Start { offset: start, epoch: head.own.last_epoch, expired_bytes: bytes };
         objects.cache.get(Key::Head(name), head_memory_bytes(name), async { Ok(head) }).await?;
         kept_start = objects.start_at(name, start).await?;
@@ -68,6 +73,10 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
 
     if let Some(object) = &object {
         unended = crate::unended::after(unended, object);
+        let headers = object.chunks.iter().flat_map(|it| &it.batches).map(|it| &it.header);
+        let markers = headers.filter(|it| matches!(it.contents.kind, Kind::Marker { .. }));
+        times.last_marked_at =
+            markers.map(|it| it.appended_at).fold(times.last_marked_at, Timestamp::max);
     }
     unended.retain(|it| it.offsets.end > start);
     objects.attempt.update(|(boot, count)| (boot, count + 1));
@@ -92,9 +101,12 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
         depth,
         unended,
         withheld,
+        transactions: None,
     };
     let blocks = object.map(|it| fill(&mut head, it, objects.limits.block_bytes));
     head.own.last_epoch = head.epoch_at(Offset::MAX);
+    head.transactions = whole_until(&head, times.whole_until, &notes)
+        .map(|whole_until| TransactionTimes { whole_until, ..times });
     head.start = kept_start.unwrap_or(Start { epoch: head.epoch_at(start), ..head.start });
 
     let (name, encoded) = head.encode();
@@ -109,6 +121,18 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
     let head =
         objects.cache.get(Key::Head(name), head_memory_bytes(name), async { Ok(head) }).await?;
     Ok(head.uploaded(name))
+}
+
+/// See [`TransactionTimes::whole_until`]. `None` without notes.
+fn whole_until(head: &Head, of_base: Timestamp, notes: &[Note]) -> Option<Timestamp> {
+    let now = notes.iter().map(|it| it.at).max()?;
+    // A transaction whose marker is still to come must have had a batch left to commit.
+    let last_batches =
+        head.unended.iter().map(|it| Offset::new(it.offsets.end.get().saturating_sub(1)));
+    let end = last_batches.fold(head.own.range.end, Offset::min);
+    let noted = notes.iter().filter(|it| it.end <= end).map(|it| it.at);
+    // A time from the future is of controllers that have gone back to a backup.
+    Some(noted.chain((of_base <= now).then_some(of_base)).fold(Timestamp::MIN, Timestamp::max))
 }
 
 /// Asks the store and not the cache, so that nothing is uploaded to a store that lacks the history, such

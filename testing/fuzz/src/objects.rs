@@ -54,7 +54,7 @@ fn run(input: &[u8]) {
         Command::Swept { manifest, start },
         Command::Histories { folder, partition },
         Command::Topics,
-        Command::Doubts { folder, plan: plan.into(), is_forked: false },
+        Command::Doubts { folder, plan: plan.into(), is_forked: false, given_up: Vec::new() },
         write(folder, Some(manifest), Offset::new(end.get() / 2), None),
         Command::Sweep { manifest },
     ] {
@@ -79,6 +79,7 @@ fn write(
             object,
             topic,
             withheld: Default::default(),
+            notes: Vec::new(),
         }
         .into(),
     )

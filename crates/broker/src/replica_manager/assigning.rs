@@ -226,7 +226,7 @@ impl ReplicaManager {
         }
         hosted.replica.log.set_timestamp_kind(topic.settings.timestamps);
         let retention = topic.local_retention();
-        let compaction = topic.settings.effective_compaction();
+        let compaction = topic.compaction();
         if (hosted.retention, hosted.compacting.settings) != (Some(retention), compaction) {
             (hosted.retention, hosted.compacting.settings) = (Some(retention), compaction);
             hosted.replica.log.expire_locally(Offset::ZERO);

@@ -6,13 +6,13 @@ use std::time::Duration;
 use hawser_model::metadata::Topic;
 use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::peer::admin::UploadLag;
-use hawser_tiering::Horizon;
+use hawser_tiering::{Horizon, Note};
 
-use super::Led;
 use super::turns::Turns;
 use super::uploads::Upload;
+use super::{Led, notes};
 use crate::clock::Every;
-use crate::replicas::{Hosted, Replicas};
+use crate::replicas::Replicas;
 use crate::view::View;
 
 const LEADERS_PER_TICK: usize = 50;
@@ -44,22 +44,34 @@ impl LagSurvey {
         &mut self,
         view: &View,
         replicas: &Replicas,
-        uploads: &Turns<Upload>,
+        uploads: &mut Turns<Upload>,
     ) -> Vec<Horizon> {
         if self.next.is_none() && !self.beginning.is_due(BEGIN_EVERY, view.now()) {
             return Vec::new();
         }
         let mut leaders = uploads.states_from(self.next.unwrap_or_default());
+        let mut noted = Vec::new();
         for (replica_id, upload) in leaders.by_ref().take(LEADERS_PER_TICK) {
             let Some(hosted) = replicas.get(replica_id) else { continue };
             let Some(led) = Led::by(view, hosted) else { continue };
-            self.horizons.extend(horizon(view, led, hosted));
+            if let Some(note) = notes::now(view, hosted) {
+                let earlier = upload.notes.last_without_transactions();
+                let earlier =
+                    earlier.filter(|_| led.uploaded().is_none() && note.end > Offset::ZERO);
+                let told = earlier.into_iter().chain([note]);
+                self.horizons.extend(told.filter_map(|it| horizon(view, led, it)));
+                noted.push((replica_id, note));
+            }
             let sum = self.sum.get_or_insert_default();
             sum.uploaded_bytes += led.uploaded().map_or(0, |it| it.bytes);
             sum.pending_bytes += upload.backlog.bytes(led, hosted);
             sum.overdue = sum.overdue.max(upload.backlog.overdue(view.now()));
         }
         self.next = leaders.next().map(|(replica_id, _)| replica_id);
+        drop(leaders);
+        for (replica_id, note) in noted {
+            uploads.state_mut(replica_id).into_iter().for_each(|it| it.notes.add(note));
+        }
         if self.next.is_some() {
             return Vec::new();
         }
@@ -82,15 +94,15 @@ impl LagSurvey {
     }
 }
 
-/// The controller sends a change of leader before it tells a later time. So this broker still led at that time, or had
-/// yet to take over all that was committed. A cluster that has no transactions needs no horizons.
-fn horizon(view: &View, led: Led, hosted: &Hosted) -> Option<Horizon> {
-    let (log, at) = (&hosted.replica.log, view.clock.cluster_now().earliest);
-    let uploaded_end = led.uploaded().map_or(Offset::ZERO, |it| it.end);
-    let is_due = (led.topic.origin.is_some()
-        || view.cluster.topic_named(Topic::TRANSACTIONS).is_some())
-        && hosted.replica.leader()?.knows_high_watermark(log)
-        && log.transactional_end() <= uploaded_end.max(log.earliest());
+/// A cluster that has no transactions needs no horizons. Nothing else tells of a partition that has no object yet.
+fn horizon(view: &View, led: Led, Note { end, at }: Note) -> Option<Horizon> {
+    let uploaded_end = match led.uploaded() {
+        Some(uploaded) => Some(uploaded.end).filter(|&it| end <= it)?,
+        None if end == Offset::ZERO => end,
+        None => Offset::MAX,
+    };
+    let is_due =
+        led.topic.origin.is_some() || view.cluster.topic_named(Topic::TRANSACTIONS).is_some();
     is_due.then_some(Horizon { folder: led.folder, partition: led.id.index, uploaded_end, at })
 }
 

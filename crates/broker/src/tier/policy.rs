@@ -68,9 +68,8 @@ impl Backlog {
     pub fn ready(&self, led: Led, hosted: &Hosted) -> (Range<Offset>, u64) {
         let (log, pending) = (&hosted.replica.log, pending(led, hosted));
         // An object must list every aborted transaction in it, so none in it may be undecided.
-        let undecided = led.partition.transactions_in_doubt().map(|it| &it.offsets);
-        let undecided = undecided.filter(|it| it.end > pending.start).map(|it| it.start);
-        let end = undecided.fold(log.bounds().last_stable.min(log.stored_end()), Offset::min);
+        let undecided = led.partition.undecided_from(pending.start);
+        let end = log.bounds().last_stable.min(log.stored_end()).min(undecided);
         let range = pending.start..end;
         let bytes = share(self.bytes(led, hosted), count(&range), count(&pending));
         (range, bytes)

@@ -14,9 +14,10 @@ use hawser_protocol::peer::backfill::Chunk;
 use hawser_replication::Log;
 use hawser_storage::Priority;
 use hawser_tiering::{
-    Aborted, Command, Failure, NewObject, Reply, TopicDescription, Withheld, Write,
+    Aborted, Command, Failure, NewObject, Note, Reply, TopicDescription, Withheld, Write,
 };
 
+use super::notes::{self, Notes};
 use super::policy::{Backlog, MOST_OBJECT_BYTES, Verdict};
 use super::proposals::WAIT_FOR_CONTROLLER;
 use super::turns::{Chore, Next};
@@ -30,6 +31,7 @@ const READ_BYTES: u64 = 4 << 20;
 #[derive(Default)]
 pub struct Upload {
     pub backlog: Backlog,
+    pub notes: Notes,
     draft: Option<Box<Draft>>,
     /// A manifest that is not committed yet, and the one that it was made from.
     written: Option<Box<(Uploaded, Option<ManifestName>)>>,
@@ -48,6 +50,7 @@ struct Base {
     manifest: Option<ManifestName>,
     lost: Option<Uploaded>,
     start: Offset,
+    notes: Vec<Note>,
 }
 
 /// An object that is being read from the disk, or written.
@@ -70,6 +73,9 @@ impl Chore for Upload {
         let hosted = work.parts.replicas.edit(led.replica_id).expect("it leads");
         self.draft = None;
         self.backlog.recount(led, hosted);
+        notes::now(view, hosted).into_iter().for_each(|it| self.notes.add(it));
+        let has_notes = view.cluster.feature_level() >= Write::NOTES_LEVEL;
+        let notes = if has_notes { self.notes.for_write() } else { Vec::new() };
         self.written.take_if(|it| it.1 != uploaded.map(|it| it.manifest));
         if let Some((written, _)) = self.written.as_deref() {
             let log = &hosted.replica.log;
@@ -111,7 +117,7 @@ impl Chore for Upload {
                 return Next::Retry;
             }
             let from = self.redone.map_or(start, |it| it.end.max(start));
-            let base = Base { manifest: self.redone, lost: None, start };
+            let base = Base { manifest: self.redone, lost: None, start, notes };
             let (chunks, bytes, most_bytes, began) = (Vec::new(), 0, MOST_OBJECT_BYTES, view.now());
             let draft = Draft { base, range: from..from, chunks, bytes, most_bytes, limit, began };
             return self.draft.insert(draft.into()).go_on(work, led, task);
@@ -119,11 +125,16 @@ impl Chore for Upload {
         // A manifest that lists only deleted records may be gone. The next then begins a new chain.
         let base = uploaded.filter(|it| !self.lacks_base || it.end > start).map(|it| it.manifest);
         let lost = uploaded.filter(|_| self.lacks_base).cloned();
-        let base = Base { manifest: base, lost, start };
+        let base = Base { manifest: base, lost, start, notes };
         match verdict {
             // A new leader has yet to learn that the records before the start were committed.
             _ if log.start() < start => Next::Retry,
             Verdict::Upload { range: Range { start: from, end: limit }, most_bytes } => {
+                let limit =
+                    work.parts.replicas.decided_end(&view.cluster, led.replica_id, from..limit);
+                if limit <= from {
+                    return Next::Retry;
+                }
                 let range = uploaded.map_or(start, |it| it.end.max(start))..from;
                 let (chunks, bytes, began) = (Vec::new(), 0, view.now());
                 let draft = Draft { base, range, chunks, bytes, most_bytes, limit, began };
@@ -253,12 +264,21 @@ fn write(
     work: &mut Work,
     led: Led,
     task: TierTask,
-    Base { manifest: base, lost: lost_base, start }: Base,
+    Base { manifest: base, lost: lost_base, start, notes }: Base,
     object: Option<NewObject>,
 ) -> Next {
     let (partition, (topic, withheld)) = (led.id.index, describe(led));
-    let write =
-        Write { folder: led.folder, partition, base, lost_base, start, object, topic, withheld };
+    let write = Write {
+        folder: led.folder,
+        partition,
+        base,
+        lost_base,
+        start,
+        object,
+        topic,
+        withheld,
+        notes,
+    };
     work.store.call(work.env, Command::Write(write.into()), task);
     Next::Wait
 }

@@ -220,6 +220,8 @@ pub struct Tearing {
     suspects: Vec<(TornTransaction, Suspects)>,
     /// The first offsets of the `hidden`, if the feature level lets compaction take them for aborted.
     uncompacted: Vec<Offset>,
+    /// Whether the feature level lets a compacted topic put the `serials` in doubt.
+    doubts_elsewhere: bool,
 }
 
 impl Tearing {
@@ -266,6 +268,7 @@ impl Tearing {
             markers_before,
             suspects,
             uncompacted,
+            doubts_elsewhere: keeps_serials,
         }
     }
 
@@ -369,9 +372,10 @@ impl Tearing {
     fn describe_hiding_elsewhere(&self) -> String {
         let producers = BTreeSet::from_iter(self.serials.iter().map(|it| it.0));
         let producers = Vec::from_iter(producers.iter().map(ProducerId::to_string)).join(", ");
+        let exception = if self.doubts_elsewhere { "or in doubt if" } else { "unless" };
         format!(
             "the transactions of producer id {producers} that lose records are hidden in their other \
-             partitions too, or in doubt if those are compacted, but the offsets that they committed stay; "
+             partitions too, {exception} those are compacted, but the offsets that they committed stay; "
         )
     }
 

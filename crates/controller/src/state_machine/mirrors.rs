@@ -5,6 +5,7 @@
 //! A promotion is one entry of the metadata log, so no crash leaves it half done. A mirror changes only
 //! topics that it has created itself, from the same topic of the source, and it deletes none.
 
+mod doubts;
 mod reversal;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,7 @@ const MOST_MIRRORS: usize = 32;
 /// Each takes about 30 bytes of the metadata, for good.
 const MOST_TORN: usize = 100_000;
 const MOST_MIRROR_BYTES: usize = 1 << 20;
+const MOST_TROUBLE_BYTES: usize = 64 << 10;
 
 /// Returns one outcome, or for [`MirrorChange::Follow`] one for each topic that it came to.
 pub fn change(
@@ -54,6 +56,13 @@ pub fn change(
         {
             return vec![too_early()];
         }
+        MirrorChange::Cuts(_) | MirrorChange::Doubt(_)
+            if pending.cluster().feature_level() < Origin::DOUBTS_FROM =>
+        {
+            return vec![too_early()];
+        }
+        MirrorChange::Cuts(cuts) => return vec![doubts::advance(pending, name, cuts)],
+        MirrorChange::Doubt(partitions) => return vec![doubts::add(pending, partitions)],
         MirrorChange::Create(mirror) => (create(pending, name, *mirror), "created"),
         MirrorChange::Pause => (set_state(pending, name, MirrorState::Paused), "paused"),
         MirrorChange::Resume => (resume(pending, name), "resumed"),
@@ -71,14 +80,18 @@ pub fn change(
         }
         MirrorChange::Trouble { broker, activities } => {
             edit_findings(pending, name, |it| {
-                it.troubles.insert(broker, activities);
+                it.troubles.insert(broker, Findings::shortened(activities, MOST_TROUBLE_BYTES));
                 it.troubles.retain(|_, it| !it.is_empty());
             });
             return vec![Ok(())];
         }
         MirrorChange::Conclude(missing) => {
             if state == Some(MirrorState::Promoted) {
-                edit_findings(pending, name, |it| _ = it.missing.get_or_insert(shortened(missing)));
+                edit_findings(pending, name, |it| {
+                    _ = it
+                        .missing
+                        .get_or_insert(Findings::shortened(missing, Findings::MOST_MISSING_BYTES))
+                });
             }
             return vec![Ok(())];
         }
@@ -181,10 +194,8 @@ fn edit_findings(pending: &mut PendingImage, name: &str, edit: impl FnOnce(&mut 
     let Some(old) = pending.cluster().mirror(name) else { return };
     let mut new = old.clone();
     edit(&mut new.findings);
-    if new != *old
-        && new.bytes() <= 3 * MOST_MIRROR_BYTES
-        && pending.cluster().feature_level().admits(&new)
-    {
+    // Each kind of finding has its own limit.
+    if new.findings != old.findings && pending.cluster().feature_level().admits(&new) {
         pending.record(Record::Mirror(new.into()));
     }
 }
@@ -202,16 +213,6 @@ fn edit_and_announce(pending: &mut PendingImage, name: &str, edit: impl FnOnce(&
     if let Some(first) = new.first() {
         pending.log_event(EventText::mirror_troubled(name, new.len(), first));
     }
-}
-
-fn shortened(mut lines: Vec<String>) -> Vec<String> {
-    let (mut bytes, count) = (0, lines.len());
-    lines.retain(|it| {
-        bytes += it.len() + size_of::<u64>();
-        bytes <= Findings::MOST_MISSING_BYTES
-    });
-    lines.extend((lines.len() < count).then(|| format!("and {} more", count - lines.len())));
-    lines
 }
 
 /// Fails if the mirror is not as the promotion has judged it.
@@ -247,7 +248,8 @@ fn promote(pending: &mut PendingImage, name: &str, cut_over: CutOver) -> Outcome
     let CutOver { forks, lifted, missing, mut tails, .. } = cut_over;
     lift_bans(pending, name, lifted.into_iter().collect())?;
     let_go(pending, name, &Vec::from_iter(forks.keys().cloned()));
-    edit_findings(pending, name, |it| it.missing = it.missing.take().or(missing.map(shortened)));
+    let missing = missing.map(|it| Findings::shortened(it, Findings::MOST_MISSING_BYTES));
+    edit_findings(pending, name, |it| it.missing = it.missing.take().or(missing));
     let by_id = |(topic, forks): (String, _)| {
         let tails = tails.remove(&topic).unwrap_or_default();
         Some((pending.cluster().topic_named(&topic)?.id, (forks, tails)))
@@ -255,7 +257,10 @@ fn promote(pending: &mut PendingImage, name: &str, cut_over: CutOver) -> Outcome
     let mut forks = BTreeMap::from_iter(forks.into_iter().filter_map(by_id));
     super::tiers::keep_in_doubt(pending, name);
     let level = pending.cluster().feature_level();
+    let plan = pending.cluster().mirror(name).filter(|_| level >= Origin::DOUBTS_FROM);
+    let given_up = plan.map(|it| it.source.losses.clone()).unwrap_or_default();
     let has_topics = edit_origins(pending, name, |id, origin| {
+        (origin.cuts, origin.given_up) = (Vec::new(), given_up.clone());
         (origin.forks, origin.tails) = forks.remove(&id).unwrap_or_default();
         if !level.admits(origin) {
             origin.tails.clear();
@@ -399,9 +404,14 @@ fn follow_all(
     name: &str,
     topics: &[SourceTopic],
 ) -> Vec<Outcome> {
-    let mut room = MOST_NEW_PARTITIONS;
+    let (mut room, before) = (MOST_NEW_PARTITIONS, pending.cluster().topics().len());
     let follow = |topic| (room > 0).then(|| follow(pending, held, name, topic, &mut room));
-    topics.iter().take(MOST_NEW_PARTITIONS as usize).map_while(follow).collect()
+    let outcomes = topics.iter().take(MOST_NEW_PARTITIONS as usize).map_while(follow).collect();
+    // A copy that is made afresh lacks what the cuts have counted on. The brokers know which still hold.
+    if pending.cluster().topics().len() > before {
+        edit_origins(pending, name, |_, it| it.cuts.clear());
+    }
+    outcomes
 }
 
 fn follow(
@@ -437,12 +447,13 @@ fn follow(
         }
     } else {
         let defaults = pending.cluster().topic_defaults().cloned().unwrap_or_default();
+        let replicas = reversal::inherit(pending, &source.name, &mut configs);
         fit_tiering(
             &TopicSettings::default().overridden(defaults).unwrap_or_default(),
             &mut configs,
             true,
         );
-        let layout = Layout::Counts { partitions: Some(added), replicas: None };
+        let layout = Layout::Counts { partitions: Some(added), replicas };
         let new = NewTopic { name: source.name.clone(), layout, settings: configs };
         let created = topics::create_copy(pending, held, &new)?;
         if pending.notes().reserved_for(&source.name).is_some() {
@@ -456,8 +467,8 @@ fn follow(
 }
 
 fn new_origin(mirror: &str, source_id: SourceTopicId, trimmed: BTreeSet<u32>) -> Origin {
-    let (mirror, (halts, forks, tails)) = (mirror.to_owned(), Default::default());
-    Origin { mirror, source_id, is_promoted: false, halts, trimmed, forks, tails }
+    let (mirror, (halts, forks, tails, cuts, given_up)) = (mirror.to_owned(), Default::default());
+    Origin { mirror, source_id, is_promoted: false, halts, trimmed, forks, tails, cuts, given_up }
 }
 
 /// A copy is tiered as this cluster's topics are, but that gives way to its source's policy and retention.

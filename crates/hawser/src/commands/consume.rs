@@ -5,7 +5,8 @@
 //! Each record is printed once and in its partition's order, whoever leads meanwhile. A group's
 //! offsets are committed only after the records before them have been printed.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hawser_node::client::Aborted;
@@ -19,6 +20,8 @@ use crate::show::Format;
 /// One thread fetches from every leader in turn, so it sleeps between polls: a long poll at one
 /// leader would hold up the others.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A broker also sends nothing for a moment while it searches its log, or waits for its disk.
+const HELD_UP_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: hawser consume scans --from -5 --format '%p:%o %k %v'")]
@@ -56,6 +59,8 @@ struct Reader<'a> {
     /// The offset at which to stop in each partition. Empty without `--until`.
     ends: Offsets,
     records_left: u64,
+    /// Since when each of these partitions has sent nothing, although it has stable records. `None` once that was said.
+    held_up: BTreeMap<i32, Option<Instant>>,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
@@ -124,7 +129,7 @@ impl<'a> Reader<'a> {
             }
         };
         let records_left = arguments.count.unwrap_or(u64::MAX);
-        Ok(Self { arguments, isolation, next, ends, records_left })
+        Ok(Self { arguments, isolation, next, ends, records_left, held_up: BTreeMap::new() })
     }
 
     /// A partition that was added since the command began is read from its start.
@@ -180,6 +185,7 @@ impl<'a> Reader<'a> {
     fn take(&mut self, fetched: PartitionData, text: &mut Vec<u8>) -> Result<()> {
         remote::check(fetched.error_code)?;
         let index = fetched.partition_index;
+        self.note_progress(&fetched);
         let mut aborted = Aborted::new(fetched.aborted_transactions.unwrap_or_default());
         for batch in Batch::parse_all(fetched.records.unwrap_or_default())? {
             if aborted.shows(&batch.header) {
@@ -191,6 +197,26 @@ impl<'a> Reader<'a> {
             self.next.insert(index, batch.header.end().to_wire().min(self.end(index)));
         }
         Ok(())
+    }
+
+    /// A transaction in doubt holds readers up before the last stable offset.
+    fn note_progress(&mut self, fetched: &PartitionData) {
+        let (index, next) = (fetched.partition_index, self.next[&fetched.partition_index]);
+        let is_held_up = self.isolation == Isolation::Committed
+            && next < fetched.last_stable_offset
+            && fetched.records.as_ref().is_none_or(|it| it.is_empty());
+        if !is_held_up {
+            self.held_up.remove(&index);
+            return;
+        }
+        let since = self.held_up.entry(index).or_insert_with(|| Some(Instant::now()));
+        if since.take_if(|it| it.elapsed() > HELD_UP_AFTER).is_some() {
+            eprintln!(
+                "{}-{index} sends nothing from offset {next} on, as at a transaction in doubt, so this waits; see \
+                 `hawser transaction list`, or give --uncommitted",
+                self.arguments.topic
+            );
+        }
     }
 
     fn print(&mut self, index: i32, batch: &Batch, text: &mut Vec<u8>) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod bans;
 mod create;
+mod doubts;
 mod promote;
 pub mod restore;
 mod reverse;
@@ -48,7 +49,7 @@ enum Command {
         /// Give up if the copy has not caught up after this long
         #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
         wait: Duration,
-        /// Promote the copy as it is, as when the source is gone. Its open transactions are aborted
+        /// Promote the copy as it is, as when the source is gone. Its open transactions are aborted, and its newest are in doubt
         #[arg(long, conflicts_with = "wait")]
         force: bool,
         /// Go on although this share or Streams group cannot work here. It may be given several times
@@ -77,7 +78,10 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<ExitCode> {
         }
         Command::Pause { name } => (name, MirrorChange::Pause, "paused"),
         Command::Resume { name } => (name, MirrorChange::Resume, "resumed"),
-        Command::Delete { name } => (name, MirrorChange::Delete, "deleted"),
+        Command::Delete { name } => {
+            doubts::record_cuts(&target, &name);
+            (name, MirrorChange::Delete, "deleted")
+        }
     };
     change(&target, &name, asked)?;
     // Each broker has heard of the change by the time that it reports.

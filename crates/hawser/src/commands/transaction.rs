@@ -161,6 +161,19 @@ fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> 
             break Ok(());
         }
         let (mut brokers, mut failure) = (Brokers::of(target)?, None);
+        // Those of a restore or a mirror come by the thousand. Any that fails is tried again by itself.
+        let (many, mut chosen): (Vec<_>, Vec<_>) = chosen
+            .into_iter()
+            .partition(|it| choice.restored && it.marker_request(outcome).is_none());
+        let mut results = operate_on_all(target, &many, outcome).into_iter();
+        for transaction in many {
+            if results.next() == Some(true) {
+                decided.push(transaction.clone());
+                progress_at = Instant::now();
+            } else {
+                chosen.push(transaction);
+            }
+        }
         for transaction in chosen {
             let is_named_abort = choice.producer_id.is_some() && outcome == Outcome::Abort;
             let doubting = transaction.doubting().filter(|_| is_named_abort);
@@ -197,6 +210,18 @@ fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> 
         "no such transaction is in doubt; `hawser transaction list` shows those that are"
     );
     Ok(())
+}
+
+/// Says of the first so many whether each was decided.
+fn operate_on_all(target: &Target, ended: &[&TransactionInDoubt], outcome: Outcome) -> Vec<bool> {
+    let operations = Vec::from_iter(ended.iter().map(|it| it.operation(outcome)));
+    if operations.is_empty() {
+        return Vec::new();
+    }
+    match target.ask(&Request::Operate { operations, dry_run: false }) {
+        Ok(Reply::Plans(plans)) => plans.iter().map(Result::is_ok).collect(),
+        _ => Vec::new(),
+    }
 }
 
 /// All of a producer's transactions in doubt. The status may have no room for them.
@@ -282,7 +307,7 @@ pub fn advice(Status { transactions, .. }: &Status) -> String {
         );
     }
     if transactions.listed.iter().any(|it| !it.producer_id.may_be_issued_here()) {
-        text += "\n`hawser transaction abort --restored` hides all those that a restore has brought, and \
+        text += "\n`hawser transaction abort --restored` hides all those that a restore or a mirror has brought, and \
                  `hawser transaction commit --restored` shows what there is of them";
     }
     if transactions.listed.len() < transactions.in_doubt as usize {

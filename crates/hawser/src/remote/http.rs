@@ -19,7 +19,7 @@ use ureq::config::ConfigBuilder;
 use ureq::http::header::{AUTHORIZATION, AsHeaderName, WWW_AUTHENTICATE};
 use ureq::http::response::Parts;
 use ureq::http::{StatusCode, Uri};
-use ureq::typestate::AgentScope;
+use ureq::typestate::{AgentScope, WithBody};
 
 use super::Login;
 
@@ -102,7 +102,7 @@ impl Client {
     }
 
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        self.call(self.agent.post(self.url(path)), |request| request.send_json(body))
+        self.call(self.agent.post(self.url(path)), |request| send(request, body))
     }
 
     /// Says what it has seen, so that a copy which arrives after it was given up undoes nothing.
@@ -126,7 +126,7 @@ impl Client {
     ) -> Result<T> {
         let request =
             self.agent.post(self.url(path)).config().timeout_global(Some(timeout)).build();
-        self.call(request, |request| request.send_json(body))
+        self.call(request, |request| send(request, body))
     }
 
     fn url(&self, path: &str) -> String {
@@ -197,6 +197,13 @@ impl Client {
         let (head, mut body) = reply.with_context(silence)?.into_parts();
         Ok((head, body.with_config().limit(u64::MAX).read_to_string()?))
     }
+}
+
+/// The library's own method would indent the text.
+fn send(request: RequestBuilder<WithBody>, body: &impl Serialize) -> Reply {
+    request
+        .content_type("application/json")
+        .send(serde_json::to_vec(body).map_err(ureq::Error::Json)?)
 }
 
 fn header(head: &Parts, name: impl AsHeaderName) -> Option<&str> {

@@ -55,6 +55,10 @@ impl Sought {
 pub struct Intents(BTreeMap<Intent, u32>);
 
 impl Intents {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Intent, u32)> {
         self.0.iter().map(|(&intent, &value)| (intent, value))
     }
@@ -101,6 +105,14 @@ impl Intents {
         self.0.range(Intent::Doubt(first, least, Default::default())..).map_while(|(intent, _)| {
             let Intent::Doubt(producer, suspects, lost_in) = *intent else { return None };
             Some((producer, suspects, lost_in))
+        })
+    }
+
+    /// The producer of each [`Intent::Doubt`] and [`Intent::Hide`].
+    pub fn sought_producers(&self) -> impl Iterator<Item = ProducerId> {
+        self.0.keys().rev().map_while(|intent| match *intent {
+            Intent::Doubt(producer, ..) | Intent::Hide(producer, ..) => Some(producer),
+            _ => None,
         })
     }
 

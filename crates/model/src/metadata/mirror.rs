@@ -48,6 +48,16 @@ impl Findings {
     pub const MOST_FAULTS: usize = 500;
     pub const MOST_MISSING_BYTES: usize = 256 << 10;
 
+    /// Keeps the lines that fit into so many bytes, and says how many do not.
+    pub fn shortened(mut lines: Vec<String>, mut room: usize) -> Vec<String> {
+        let count = lines.len();
+        lines.retain(|it| {
+            room.checked_sub(it.len() + size_of::<u64>()).map(|it| room = it).is_some()
+        });
+        lines.extend((lines.len() < count).then(|| format!("and {} more", count - lines.len())));
+        lines
+    }
+
     /// Each topic of [`Self::strays`], with what has happened to it.
     pub fn strays_in_words(&self) -> impl Iterator<Item = (&String, String)> {
         self.strays.iter().map(|(topic, (index, at))| {
@@ -216,6 +226,36 @@ pub struct Origin {
     /// to there, also once it has compacted or expired that.
     #[serde(default)]
     pub tails: BTreeSet<u64>,
+    /// Until the promotion, by partition. One that has none has the default.
+    #[serde(skip)]
+    pub cuts: Vec<Cut>,
+    /// What its restore has given up, which the restores of its cluster's other topics must know.
+    #[serde(default)]
+    pub given_up: Vec<Loss>,
+}
+
+/// How far a copied partition's transactions are known to have all their batches in the mirror's copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cut {
+    /// A transaction with a marker from `settled` on has no batch before this.
+    pub from: Offset,
+    /// A transaction with a marker before this, in any partition, has all its markers before their `ended`.
+    pub settled: Offset,
+    /// A transaction with a marker before this, in any partition, has all its batches.
+    pub ended: Offset,
+}
+
+impl Cut {
+    /// What both prove together.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        let Self { from, settled, ended } = other;
+        Self {
+            from: from.max(self.from),
+            settled: settled.max(self.settled),
+            ended: ended.max(self.ended),
+        }
+    }
 }
 
 /// Why a partition's copy cannot go on beyond `at`.
@@ -274,6 +314,9 @@ impl Mirror {
 impl Origin {
     /// The level from which a reversal sets topics aside. There is no reversal before it.
     pub const REVERSED_FROM: FeatureLevel = FeatureLevel::new(6);
+
+    /// The level that has `cuts` and `given_up`.
+    pub const DOUBTS_FROM: FeatureLevel = FeatureLevel::new(7);
 
     /// The topic config that gives this as JSON, to a DescribeConfigs that asks for nothing else.
     pub const CONFIG: &str = "hawser.origin";
@@ -354,7 +397,9 @@ hawser_format::schema! {
     struct Origin {
         0 mirror: String, 1 source_id: SourceTopicId, 2 is_promoted: bool, 3 halts: BTreeMap<u32, Halt>,
         4 trimmed: BTreeSet<u32>, 5 forks: Vec<Offset>, 6 tails: BTreeSet<u64> [since 5],
+        140 cuts: Vec<Cut> [since 7], 141 given_up: Vec<Loss> [since 7],
     }
+    fixed Cut { from: Offset, settled: Offset, ended: Offset }
     struct Halt { 0 at: Offset, 1 cause: HaltCause }
     enum HaltCause {
         0 Truncated(agreed: Offset), 1 Expired(start: Offset), 2 Compacted, 3 Unreadable, 4 LostHere,

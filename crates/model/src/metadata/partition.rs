@@ -108,6 +108,13 @@ impl WriteOff {
         self.suspects.iter().find(|it| it.0.meets(doubted)).map(|it| it.1)
     }
 
+    /// Where the first transaction begins that waits for an operator and ends after `from`, or else
+    /// [`Offset::MAX`]. No `read_committed` reader, compaction or upload goes beyond it.
+    pub fn undecided_from(&self, from: Offset) -> Offset {
+        let all = self.in_doubt.iter().chain(&self.unmarked).map(|it| &it.offsets);
+        all.filter(|it| it.end > from).map(|it| it.start).fold(Offset::MAX, Offset::min)
+    }
+
     /// The hidden transactions, if the topic was never compacted, and else those that stay hidden.
     pub fn hidden_if(&self, is_compacted: bool) -> impl Iterator<Item = &TornTransaction> {
         self.hidden.iter().filter(move |it| {
@@ -240,6 +247,13 @@ impl Partition {
     pub fn transactions_in_doubt(&self) -> impl Iterator<Item = &TornTransaction> {
         let all = self.written_off.iter().flat_map(|it| it.in_doubt.iter().chain(&it.unmarked));
         all.filter(|it| it.offsets.end > self.start.offset)
+    }
+
+    /// See [`WriteOff::undecided_from`].
+    #[inline]
+    pub fn undecided_from(&self, from: Offset) -> Offset {
+        let written_off = self.written_off.as_ref();
+        written_off.map_or(Offset::MAX, |it| it.undecided_from(from.max(self.start.offset)))
     }
 
     /// Whether an unclean election has given up the record at this offset.

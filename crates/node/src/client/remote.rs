@@ -11,7 +11,7 @@ mod hidden;
 mod share_groups;
 mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -48,6 +48,9 @@ pub struct Remote {
     lister: Option<String>,
     /// Whether share groups' starts count among the groups' offsets.
     pub reads_share_groups: bool,
+    /// The partitions, by share group and topic, that were last described without a start. Kafka does so both
+    /// before the first acknowledgement and when it cannot reach its share coordinator.
+    pub untold_starts: BTreeMap<String, BTreeSet<(String, u32)>>,
 }
 
 /// Kafka's cluster id. Hawser gives its cluster's name, which another may share, so the id of its metadata
@@ -87,8 +90,17 @@ impl Remote {
     pub const LIST_OFFSETS_VERSION: i16 = 7;
 
     pub fn new(bootstrap: Vec<String>, credentials: Credentials, cluster: String) -> Self {
-        let (addresses, open, lister) = Default::default();
-        Self { bootstrap, credentials, cluster, addresses, open, lister, reads_share_groups: true }
+        let (addresses, open, lister, untold_starts) = Default::default();
+        Self {
+            bootstrap,
+            credentials,
+            cluster,
+            addresses,
+            open,
+            lister,
+            reads_share_groups: true,
+            untold_starts,
+        }
     }
 
     /// The cluster of the first address that answers.

@@ -2,12 +2,15 @@
 //!
 //! # Invariant
 //!
-//! Only an empty or missing mount point counts as bare, so a folder that is in use is never refused.
+//! A folder that has a node's files is never refused. Nothing else in a mount point makes it a disk.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use hawser_storage::fs::if_found;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+
+use super::folders::CONTROLLER_FOLDER;
 
 pub const FSTAB: &str = "/etc/fstab";
 
@@ -24,13 +27,27 @@ fn bare_in(table: &str, folder: &Path) -> Option<PathBuf> {
     let resolved = folder.ancestors().find_map(|it| it.canonicalize().ok());
     let leads_under =
         |point: &Path| folder.starts_with(point) || resolved.iter().any(|it| it.starts_with(point));
-    points.find(|it| it.is_absolute() && leads_under(it) && is_bare(it))
+    let bare = points.find(|it| it.is_absolute() && leads_under(it) && is_bare(it));
+    bare.filter(|_| is_in_use(folder).is_ok_and(|it| !it))
+}
+
+/// Whether a broker or a controller has files on the disk that this folder is, or is the controller's part of.
+pub(super) fn is_in_use(folder: &Path) -> io::Result<bool> {
+    let disk = folder.parent().filter(|_| folder.ends_with(CONTROLLER_FOLDER)).unwrap_or(folder);
+    for part in [disk, &disk.join(CONTROLLER_FOLDER)] {
+        for entry in if_found(part.read_dir())?.into_iter().flatten() {
+            if hawser_storage::is_own_file(&entry?.file_name().to_string_lossy()) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 fn is_bare(point: &Path) -> bool {
     // Listing it first sets off an automatic mount.
     match point.read_dir() {
-        Ok(mut names) => names.next().is_none() && is_mounted(point) == Some(false),
+        Ok(_) => is_mounted(point) == Some(false),
         Err(error) => error.kind() == ErrorKind::NotFound,
     }
 }
@@ -47,7 +64,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_listed_mount_point_that_is_empty_or_missing_is_bare() {
+    fn only_a_listed_mount_point_without_a_nodes_files_is_bare() {
         let dir = tempfile::tempdir().unwrap();
         let point = dir.path().canonicalize().unwrap().join("disk 0");
         let listed = point.display().to_string().replace(' ', "\\040");
@@ -64,6 +81,10 @@ mod tests {
         assert_eq!(bare_in(&table, &dir.path().join("link/hawser")), direct);
 
         std::fs::create_dir_all(point.join("hawser")).unwrap();
-        assert_eq!(bare_in(&table, &point), None);
+        std::fs::write(point.join("NOT_MOUNTED"), "").unwrap();
+        assert_eq!(bare_in(&table, &point.join("hawser")), direct);
+
+        std::fs::write(point.join("hawser/a.checkpoint"), "").unwrap();
+        assert_eq!(bare_in(&table, &point.join("hawser")), None);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! A folder that has files is never refused. The list lies on none of the disks, since it must outlast their mounts.
+//! A folder that has a node's files is never refused. The list lies on none of the disks, since it must outlast their mounts.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use hawser_storage::fs::if_found;
 use parking_lot::Mutex;
 
-use super::fstab::is_mounted;
+use super::fstab::{is_in_use, is_mounted};
 
 pub struct Mounts {
     list: PathBuf,
@@ -24,15 +24,14 @@ impl Mounts {
         Self { list, writing: Mutex::default() }
     }
 
-    /// Says what to do, if the folder is empty or missing and its mount has gone.
+    /// Says what to do, if the folder has none of a node's files and its mount has gone.
     pub fn ensure_mounted(&self, folder: &Path) -> io::Result<()> {
         let known = self.read()?;
         let Some((disk, point)) = known.iter().find(|(disk, _)| folder.starts_with(disk)) else {
             return Ok(());
         };
         // Listing it first sets off an automatic mount.
-        let is_empty = if_found(disk.read_dir())?.is_none_or(|mut names| names.next().is_none());
-        if is_empty && (!point.exists() || is_mounted(point) == Some(false)) {
+        if !is_in_use(disk)? && (!point.exists() || is_mounted(point) == Some(false)) {
             return Err(io::Error::other(format!(
                 "nothing is mounted at {}, where its disk was; mount a disk there. Without one, \
                  `hawser disk open` would use the bare folder",

@@ -11,14 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
 use hawser_access::audit::{self, Author};
-use hawser_access::{Resource, Rights, User};
+use hawser_access::{Operation, Resource, Rights, User};
 use hawser_model::Nonce;
 
 use super::listener::Visitor;
@@ -31,6 +31,9 @@ use crate::config::Config;
 use crate::listener::Listener;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
+/// For those who may alter the cluster. Their requests can name every partition, and a restore's plan is held only to
+/// `controller.max_config_bytes`.
+pub const MAX_OPERATORS_BODY_BYTES: usize = 256 << 20;
 
 /// Marks a stranger's request to an open broker that is still recovering its disks, and so cannot tell
 /// whether there are ACLs. It gets the console's files, and metrics of nothing but this node.
@@ -65,7 +68,10 @@ impl Guard {
 
     /// Handlers find the visitor's [`Rights`] and [`Author`] among the request's extensions.
     pub fn around(self, routes: Router) -> Router {
-        routes.layer(middleware::from_fn_with_state(Arc::new(self), pass))
+        // The guard has the only limit on a body.
+        routes
+            .layer(DefaultBodyLimit::disable())
+            .layer(middleware::from_fn_with_state(Arc::new(self), pass))
     }
 
     fn may_show_own_state(&self, request: &Parts) -> bool {
@@ -121,7 +127,9 @@ impl Guard {
         if body.is_end_stream() {
             return Ok((user, rights));
         }
-        let whole = axum::body::to_bytes(std::mem::take(body), MAX_BODY_BYTES).await;
+        let is_operator = rights.allows(Operation::Alter, Resource::Cluster);
+        let most_bytes = if is_operator { MAX_OPERATORS_BODY_BYTES } else { MAX_BODY_BYTES };
+        let whole = axum::body::to_bytes(std::mem::take(body), most_bytes).await;
         let whole = whole.map_err(refuse)?;
         let rights = authorize(authenticator, &user, visitor, request, &whole).await?;
         *body = whole.into();

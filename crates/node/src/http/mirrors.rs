@@ -1,6 +1,6 @@
 //! The routes by which the command line creates mirrors and follows them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
@@ -9,6 +9,7 @@ use axum::{Extension, Json, Router};
 use hawser_access::Operation::{Alter, Describe};
 use hawser_access::audit::Author;
 use hawser_access::{Resource, Rights};
+use hawser_mirror::endings::Endings;
 use hawser_mirror::history::{Digests, Wanted};
 use hawser_mirror::progress::Report;
 use hawser_mirror::survey::Survey;
@@ -28,6 +29,8 @@ pub fn routes() -> Router<Arc<Http>> {
         .route(&api::meant_for(api::MIRROR_DIGESTS, "{boot}"), post(digests))
         .route(&api::meant_for(api::NEW_MIRROR, "{boot}"), post(create))
         .route(&api::meant_for(api::MIRROR_COMPARISON, "{boot}"), post(compare))
+        .route(&api::meant_for(api::MIRROR_CUTS, "{boot}"), post(record_cuts))
+        .route(&api::meant_for(api::MIRROR_ENDINGS, "{boot}"), get(endings))
 }
 
 fn mirrors(node: &Http, addressee: Addressee) -> Result<&Arc<Mirrors>, Refusal> {
@@ -121,4 +124,19 @@ async fn compare(
     Json(topics): Json<BTreeSet<String>>,
 ) -> Result<Json<()>, Refusal> {
     mirrors(&node, addressee).map(|it| it.doubt(&topics)).map(Json)
+}
+
+async fn record_cuts(
+    State(node): Node,
+    addressee: Addressee,
+    Json(name): Json<String>,
+) -> Result<Json<()>, Refusal> {
+    answer(mirrors(&node, addressee)?.record_cuts(name).await)
+}
+
+async fn endings(
+    State(node): Node,
+    Path((name, boot)): Path<(String, String)>,
+) -> Result<Json<BTreeMap<String, BTreeMap<u32, Endings>>>, Refusal> {
+    answer(mirrors(&node, Some(Path(boot)))?.endings(name).await)
 }

@@ -63,7 +63,8 @@ fn stated(route: &str) -> Option<Need> {
         | MIRRORS
         | MIRROR_SOURCE
         | MIRROR_SOURCE_IN_FULL => Need::OnCluster(Describe),
-        DISKS | LATER_UPLOADS | MIRROR_COMPARISON | FAULT | POWER_CUT => Need::OnCluster(Alter),
+        DISKS | LATER_UPLOADS | MIRROR_COMPARISON | MIRROR_CUTS | MIRROR_ENDINGS | FAULT
+        | POWER_CUT => Need::OnCluster(Alter),
         NEW_MIRROR => Need::SuperUser("only a super user may create a mirror"),
         MIRROR_DIGESTS => {
             Need::SuperUser("only a super user may make a broker read another cluster")

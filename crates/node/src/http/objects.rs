@@ -196,10 +196,11 @@ async fn restores(
 async fn doubts(
     State(node): Node,
     Path(boot): Path<String>,
-    Json(RestorePlan { id, source, is_forked }): Json<RestorePlan>,
+    Json(RestorePlan { id, source, is_forked, given_up }): Json<RestorePlan>,
 ) -> Result<Json<BTreeMap<u32, Doubts>>, Refusal> {
     node.ensure_is(Some(Path(boot)))?;
-    let command = Command::Doubts { folder: id.into(), plan: source.into(), is_forked };
+    let given_up = given_up.into_iter().map(|(of, it)| (of.into(), it)).collect();
+    let command = Command::Doubts { folder: id.into(), plan: source.into(), is_forked, given_up };
     let Reply::Doubts(doubts) = node.tiering.ask(command).await.map_err(refuse)? else {
         unreachable!("each command has its own reply")
     };

@@ -68,7 +68,7 @@ pub fn check_all(worker: &Worker, source: &mut Remote, cluster: &Cluster) -> Res
 }
 
 /// The high watermarks here. With a time, only of the partitions that have been fetched `within` it.
-fn ask_leaders(
+pub fn ask_leaders(
     worker: &Worker,
     cluster: &Cluster,
     partitions: impl Iterator<Item = PartitionId>,

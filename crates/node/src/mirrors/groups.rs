@@ -40,6 +40,7 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
             !copied.is_empty()
         });
         source.doubt_listing();
+        source.untold_starts.clear();
         source.reads_share_groups = worker.home.serves_share_groups(cluster);
         let (mut found, failure) =
             source.group_offsets(|it| is_own(it) && selector.takes_group(it))?;
@@ -71,9 +72,11 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
             let has_moved = held.get(&group).is_some_and(|it| !it.own.is_empty());
             let copied = held.get(&group).into_iter().flat_map(|it| &it.copied);
             let mut gone = Vec::from_iter(copied.map(|(id, _)| *id));
+            let was_shared = held.get(&group).is_some_and(|it| it.is_share_group);
+            let untold = source.untold_starts.get(&group);
             gone.retain(|id| {
                 name_of(id).is_some_and(|name| {
-                    is_copied(name) && all.get(name).is_none_or(|it| !it.contains_key(&id.index))
+                    is_copied(name) && groups::is_gone((name, id.index), was_shared, &all, untold)
                 })
             });
             missed.extend(gone.iter().map(|id| (group.clone(), *id)));

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hawser_mirror::calls::{Answer, Call};
+use hawser_mirror::endings::Endings;
 use hawser_mirror::history::{Digests, Wanted};
 use hawser_mirror::progress::{About, DENIED_GROUPS, NO_TOPIC, Report};
 use hawser_mirror::survey::Survey;
@@ -21,7 +22,7 @@ use hawser_protocol::peer::admin::MirrorChange;
 
 use super::topics::describe;
 use super::worker::{now, reach};
-use super::{Mirrors, credentials, permits};
+use super::{Mirrors, credentials, cuts, permits};
 use crate::api::{MirrorPlan, NewMirror};
 use crate::client::Remote;
 
@@ -134,8 +135,12 @@ impl Mirrors {
                 true => source.pending_groups(&catalog, takes_group),
                 false => Ok(BTreeSet::new()),
             });
+            let began = now();
             let mut survey =
                 Survey { doubt, blind_spots, ..source.survey(takes_topic, takes_group)? };
+            // So all that a status has found to be copied is known to be whole.
+            let worker = mirrors.workers.lock().get(&name).cloned();
+            worker.map(|it| cuts::add_round(&it, cluster, began, &survey.topics));
             if is_full {
                 survey.finished_early = source.count_finished_early(&survey);
             }
@@ -155,6 +160,22 @@ impl Mirrors {
             Ok(Survey { settings_problem, ..survey })
         })
         .await
+    }
+
+    /// Records the latest cuts that this broker knows of.
+    pub async fn record_cuts(self: &Arc<Self>, name: String) -> Result<()> {
+        let cluster = self.home.latest_metadata().await?;
+        let Some(worker) = self.workers.lock().get(&name).cloned() else { return Ok(()) };
+        self.home.helpers.spawn_blocking(move || cuts::record_latest(&worker, &cluster)).await?
+    }
+
+    /// See [`cuts::endings`].
+    pub async fn endings(
+        self: &Arc<Self>,
+        name: String,
+    ) -> Result<BTreeMap<String, BTreeMap<u32, Endings>>> {
+        let (home, cluster) = (Arc::clone(&self.home), self.home.latest_metadata().await?);
+        Ok(self.home.helpers.spawn_blocking(move || cuts::endings(&home, &cluster, &name)).await?)
     }
 
     /// Has these topics compared with their sources again.

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use hawser_mirror::fetcher::{Key, Lag, Task};
 use hawser_mirror::history;
 use hawser_mirror::progress::{Lags, Moved};
+use hawser_mirror::rounds::Rounds;
 use hawser_mirror::topics::{self, Selector};
 use hawser_mirror::trust::Trust;
 use hawser_model::metadata::{Cluster, Mirror, MirrorState};
@@ -47,6 +48,7 @@ pub struct Worker {
     pub trust: Mutex<Trust>,
     pub lag_by_partition: Mutex<Map<PartitionId, Lag>>,
     pub moved: Mutex<Moved>,
+    pub rounds: Mutex<Rounds>,
     /// The last of each activity, and when it has first and last failed.
     troubles: Mutex<BTreeMap<String, (String, Instant, Instant)>>,
 }
@@ -58,8 +60,17 @@ pub fn now() -> Timestamp {
 
 impl Worker {
     pub fn new(home: Arc<Home>, mirror: &Mirror, cluster: &Arc<Cluster>) -> Self {
-        let (news, has_news, assignment, listings, trust, lag_by_partition, moved, troubles) =
-            Default::default();
+        let (
+            news,
+            has_news,
+            assignment,
+            listings,
+            trust,
+            lag_by_partition,
+            moved,
+            rounds,
+            troubles,
+        ) = Default::default();
         let (mirror, cluster) = (mirror.clone(), Some(Arc::clone(cluster)).into());
         Self {
             home,
@@ -72,6 +83,7 @@ impl Worker {
             trust,
             lag_by_partition,
             moved,
+            rounds,
             troubles,
         }
     }

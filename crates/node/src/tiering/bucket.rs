@@ -16,13 +16,14 @@ use hawser_tiering::{Request, Response, StoreError};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::list::PaginatedListStore;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::folder;
+use super::{folder, strays};
 use crate::config::{Cloud, StoreLocation};
 use crate::process::contain_panic;
 
@@ -35,10 +36,16 @@ const MOST_CHANGES_IN_FOLDER: usize = 12;
 pub struct Bucket {
     location: StoreLocation,
     /// Opened by the first request that can, since a folder or a key file may come late.
-    store: OnceCell<Arc<dyn ObjectStore>>,
+    store: OnceCell<Opened>,
     changes_in_folder: Arc<Semaphore>,
     /// A key that the store is known to have, and that nothing puts again.
     pub anchor: OnceLock<String>,
+}
+
+struct Opened {
+    store: Arc<dyn ObjectStore>,
+    /// A cloud's whole bucket, which can be listed by any start of a key, and the start of all keys in the store.
+    bucket: Option<(Arc<dyn PaginatedListStore>, String)>,
 }
 
 impl Bucket {
@@ -81,7 +88,7 @@ impl Bucket {
         let probe = format!("{key}.clock");
         self.mark(probe.clone()).await?;
         let age = async {
-            let store = self.opened().await?;
+            let store = &self.opened().await?.store;
             let now = store.head(&probe.as_str().into()).await?.last_modified;
             Ok((now - store.head(&key.into()).await?.last_modified).to_std().unwrap_or_default())
         };
@@ -110,7 +117,7 @@ impl Bucket {
         })
     }
 
-    async fn opened(&self) -> object_store::Result<&Arc<dyn ObjectStore>> {
+    async fn opened(&self) -> object_store::Result<&Opened> {
         let location = self.location.clone();
         let open = async || tokio::task::spawn_blocking(|| open(location)).await?;
         self.store.get_or_try_init(open).await
@@ -138,7 +145,8 @@ impl Bucket {
             };
             return if deletes { self.change(work).await } else { work.await };
         }
-        let store = self.opened().await?.clone();
+        let Opened { store, bucket } = self.opened().await?;
+        let store = store.clone();
         match request {
             Request::Put { key, parts } => {
                 let put = async move { store.put(&key.into(), parts.into_iter().collect()).await };
@@ -172,7 +180,14 @@ impl Bucket {
             }
             Request::Folders { folder } => {
                 let folders =
-                    store.list_with_delimiter(Some(&folder.into())).await?.common_prefixes;
+                    match (store.list_with_delimiter(Some(&(*folder).into())).await, bucket) {
+                        (Err(Error::InvalidPath { .. }), Some((bucket, root)))
+                            if folder.is_empty() =>
+                        {
+                            return strays::own_folders(&**bucket, root).await.map(Response::Keys);
+                        }
+                        (outcome, _) => outcome?.common_prefixes,
+                    };
                 Ok(Response::Keys(folders.iter().map(|it| format!("{it}/")).collect()))
             }
             Request::Delete { keys } => {
@@ -231,20 +246,20 @@ fn in_folder(root: &std::path::Path, request: Request) -> std::io::Result<Respon
     }
 }
 
-fn open(location: StoreLocation) -> object_store::Result<Arc<dyn ObjectStore>> {
+fn open(location: StoreLocation) -> object_store::Result<Opened> {
     let (cloud, url) = match location {
         StoreLocation::Cloud(cloud, url) => (cloud, url),
         StoreLocation::Folder(path) => {
             let folder = LocalFileSystem::new_with_prefix(path)?;
-            return Ok(Arc::new(folder.with_fsync(true)));
+            return Ok(Opened { store: Arc::new(folder.with_fsync(true)), bucket: None });
         }
     };
     let prefix = Path::from_url_path(url.path())?;
     // The three builders share these methods, but no trait. Plain HTTP is used only for an endpoint
     // that the environment names, and the library's timeout would ignore a request's size.
     macro_rules! build {
-        ($builder:expr, $key:ident, $allows_http:literal) => {
-            Arc::new(PrefixStore::new(
+        ($builder:expr, $key:ident, $allows_http:literal) => {{
+            let bucket = Arc::new(
                 $builder
                     .with_url(url)
                     .with_config(
@@ -254,9 +269,11 @@ fn open(location: StoreLocation) -> object_store::Result<Arc<dyn ObjectStore>> {
                     .with_config($key::Client(ClientConfigKey::Timeout), "1h")
                     .with_retry(RetryConfig { max_retries: 3, ..RetryConfig::default() })
                     .build()?,
-                prefix,
-            ))
-        };
+            );
+            let root = prefix.parts().map(|it| format!("{}/", it.as_ref())).collect();
+            let store = Arc::new(PrefixStore::new(Arc::clone(&bucket), prefix));
+            Opened { store, bucket: Some((bucket, root)) }
+        }};
     }
     Ok(match cloud {
         // Each upload is read back, so signing its body would only cost CPU: 0.7 s for each GB.
@@ -357,7 +374,10 @@ mod tests {
         }));
         let listing = format!("<ListBucketResult>{rows}</ListBucketResult>");
         let status = axum::http::StatusCode::from_u16(answer.0).unwrap();
-        let routes = axum::routing::get(listing).post((status, answer.1));
+        serve(axum::routing::get(listing).post((status, answer.1))).await
+    }
+
+    async fn serve(routes: axum::routing::MethodRouter) -> Bucket {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let store = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -368,8 +388,27 @@ mod tests {
         tokio::spawn(axum::serve(listener, axum::Router::new().fallback(routes)).into_future());
         let bucket =
             Bucket::new(StoreLocation::Cloud(Cloud::Amazon, "s3://bucket".parse().unwrap()));
-        bucket.store.set(Arc::new(store.build().unwrap())).unwrap();
+        let store = Arc::new(store.build().unwrap());
+        let opened = Opened { store: store.clone(), bucket: Some((store, String::new())) };
+        assert!(bucket.store.set(opened).is_ok());
         bucket
+    }
+
+    #[tokio::test]
+    async fn a_folder_whose_name_the_library_cannot_hold_hides_no_other() {
+        let own = ["0123456789abcdef/", "brokers/"];
+        let listing = move |uri: axum::http::Uri| async move {
+            let start = uri.query().unwrap().split('&').find_map(|it| it.strip_prefix("prefix="));
+            let folders =
+                ["./", "01//"].iter().chain(&own).filter(|it| it.starts_with(start.unwrap_or("")));
+            let rows =
+                folders.map(|it| format!("<CommonPrefixes><Prefix>{it}</Prefix></CommonPrefixes>"));
+            format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(rows))
+        };
+        assert_eq!(
+            serve(axum::routing::get(listing)).await.folders(String::new()).await.unwrap(),
+            own
+        );
     }
 
     #[tokio::test]

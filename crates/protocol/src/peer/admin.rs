@@ -20,7 +20,7 @@ use crate::kafka::ErrorCode;
 pub use configs::{ActiveController, SettingsChange};
 pub use in_doubt::{Doubt, DoubtReport, TransactionInDoubt, TransactionStatus};
 pub use metadata_wait::{MetadataWait, Recovery};
-pub use mirror::{CutOver, Judged, MirrorChange, SourceTopic, Unshared};
+pub use mirror::{CutOver, Doubted, Judged, MirrorChange, SourceTopic, Unshared};
 pub use operation::{BrokerLoad, Operation, Place, Plan, PlannedMove, Resume};
 pub use status::{
     BrokerStatus, DiskStatus, MoveStatus, Slowness, Status, Totals, UnderReplicatedPartition,

@@ -61,6 +61,7 @@ impl Log {
     ) -> CompactionStep {
         if self.producer_state_is_lost()
             || self.has_unmarked_transaction()
+            || self.goal_covers_a_doubt()
             || self.compaction.is_replacing()
         {
             return CompactionStep::Nothing;
@@ -89,6 +90,14 @@ impl Log {
             self.note_marks();
         }
         step
+    }
+
+    /// Whether a transaction has been put in doubt within the goal, before this replica has compacted it.
+    fn goal_covers_a_doubt(&self) -> bool {
+        let dirty =
+            self.marks().clean.max(self.start)..self.marks().goal.max(self.compaction.targets.goal);
+        let written_off = self.written_off.as_ref().filter(|_| !dirty.is_empty());
+        written_off.is_some_and(|it| it.undecided_from(dirty.start) < dirty.end)
     }
 
     /// The first gap, if only that keeps records after it from being compacted. There is none while a

@@ -236,6 +236,15 @@ impl Log {
         found.or_else(|| self.producer_state.expired.recall(id)?.last_marker().map(Ok)).transpose()
     }
 
+    /// A mirror's copy has only those of transactions.
+    pub fn may_have_had_producers(&self) -> bool {
+        let ProducerState { producers, archive, expired, .. } = &self.producer_state;
+        self.producer_state_is_lost()
+            || producers.count() > 0
+            || archive.pages() > 0
+            || !expired.is_empty()
+    }
+
     pub fn producer_state(&self) -> &ProducerState {
         &self.producer_state
     }

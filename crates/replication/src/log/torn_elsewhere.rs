@@ -81,6 +81,19 @@ impl Log {
         })
     }
 
+    /// The end of the offsets from `from` on for which a search has ended.
+    pub fn judged_end(
+        &self,
+        (producer, sought): (ProducerId, &Sought),
+        from: Offset,
+        is_compacted: bool,
+    ) -> Offset {
+        let search = self.torn_elsewhere.as_ref().and_then(|it| it.0.get(&producer));
+        let search = search.filter(|it| it.is_for(sought, is_compacted) && it.unjudged.is_none());
+        let judged = search.and_then(|it| it.judged.ranges().iter().find(|it| it.contains(&from)));
+        judged.map_or(from, |it| it.end)
+    }
+
     /// What the searches that have ended leave to the operator, as far as `listed` does not cover it.
     pub fn in_doubt_from_elsewhere(
         &self,

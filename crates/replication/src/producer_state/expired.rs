@@ -32,6 +32,10 @@ impl Default for Expired {
 }
 
 impl Expired {
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Listed(it) if it.is_empty())
+    }
+
     /// Drops what is listed of a producer, since the archive has a later state.
     pub fn supersede(&mut self, id: ProducerId) {
         if let Self::Listed(final_states) = self {

@@ -12,15 +12,16 @@ use crate::condition::unless_lost;
 use crate::objects::Objects;
 use crate::unended::withheld;
 
-/// Append times err late, and by up to two seconds after a change of the controller. So a batch is taken to be this
-/// much older than it says.
-const STAMP_ERROR: Duration = Duration::from_secs(3);
+/// Append times err late: by up to two seconds after a change of the controller, and by all of an outage of the
+/// controllers. So they prove nothing, unless an object is too old to have anything better.
+pub const STAMP_ERROR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Part {
     pub index: u32,
     pub manifest: Option<ManifestName>,
-    pub last_appended_at: Timestamp,
+    /// See [`crate::object::TransactionTimes::last_marked_at`]. `None` if that is lost.
+    pub last_marked_at: Option<Timestamp>,
     pub holes: Vec<Hole>,
     /// Whether the search for its transactions has passed over any objects.
     pub has_damage: bool,
@@ -37,6 +38,8 @@ pub struct Hole {
     /// Set if it is known which of that producer's transactions it has a part of.
     serial: Option<TransactionSerial>,
     offsets: Range<Offset>,
+    /// Whether a restore has given it up.
+    is_loss: bool,
     /// No transaction that had ended by this cluster time, in any partition, has a batch or a marker there.
     pub since: Timestamp,
     /// Each producer's last marker before it.
@@ -51,6 +54,7 @@ impl Hole {
             producer,
             serial: None,
             offsets,
+            is_loss: false,
             since,
             before: BTreeMap::new(),
             after: BTreeMap::new(),
@@ -105,7 +109,7 @@ impl Part {
         for Loss { offsets, transactions, .. } in losses {
             if !offsets.is_empty() {
                 let since = part.whole_until(objects, offsets.start).await?;
-                part.holes.push(Hole::new(None, offsets.clone(), since));
+                part.holes.push(Hole { is_loss: true, ..Hole::new(None, offsets.clone(), since) });
             }
             let torn = transactions.iter().cloned();
             part.torn.extend(torn.map(|(producer, offsets)| TornTransaction { producer, offsets }));
@@ -114,12 +118,24 @@ impl Part {
         let Some(head) = unless_lost(objects.head(manifest).await)? else { return Ok(part) };
         let Withheld { hidden, in_doubt, .. } = withheld(&head);
         for it in hidden.into_iter().chain(in_doubt) {
-            let since =
-                written_after(objects, manifest, it.offsets.start.max(manifest.start)).await?;
+            let first = it.offsets.start.max(manifest.start);
+            let since = match head.transactions {
+                Some(_) => {
+                    let object = unless_lost(objects.at(manifest, first).await)?;
+                    part.whole_until(
+                        objects,
+                        object.map_or(Offset::ZERO, |it| it.summary.range.start),
+                    )
+                    .await?
+                }
+                None => written_after(objects, manifest, first).await?,
+            };
             part.holes.push(Hole::new(Some(it.producer), it.offsets.clone(), since));
             part.torn.push(it);
         }
-        part.last_appended_at = head.runs().map(|it| it.last_appended_at).max().unwrap_or_default();
+        part.last_marked_at = Some(head.last_marked_at());
+        let tail = &mut part.holes[0];
+        tail.since = head.transactions.map_or(tail.since, |it| it.whole_until.max(tail.since));
         let unended = head.unended.iter().filter(|it| it.ended_by.end > end);
         let unended = unended.filter(|it| !part.has_torn(it.producer, &it.offsets));
         part.unended = unended.map(|it| (it.producer, it.offsets.clone())).collect();
@@ -135,6 +151,11 @@ impl Part {
         Self { holes: BTreeSet::from_iter(torn).into_iter().map(hole).collect(), ..Self::default() }
     }
 
+    pub fn keep_only_losses(&mut self) {
+        self.holes.retain(|it| it.is_loss);
+        self.unended.clear();
+    }
+
     pub fn has_torn(&self, producer: ProducerId, offsets: &Range<Offset>) -> bool {
         self.torn.iter().any(|it| it.producer == producer && it.overlaps(offsets))
     }
@@ -147,6 +168,9 @@ impl Part {
         let last = Offset::new(end.min(manifest.end).get() - 1);
         let head = async { objects.head(objects.at(manifest, last).await?.name(manifest)).await };
         let Some(head) = unless_lost(head.await)? else { return Ok(Timestamp::MIN) };
+        if let Some(times) = head.transactions {
+            return Ok(if head.own.range.end <= end { times.whole_until } else { Timestamp::MIN });
+        }
         let mut until = head.own.last_appended_at - STAMP_ERROR;
         for it in head.unended.iter().filter(|it| it.ended_by.end > end) {
             let last = Offset::new(it.offsets.end.get().saturating_sub(1));
@@ -156,8 +180,8 @@ impl Part {
     }
 }
 
-/// A cluster time before the batch at this offset was appended.
-async fn written_after(
+/// A cluster time before the batch at this offset was appended, as far as its stamp tells.
+pub async fn written_after(
     objects: &Objects,
     manifest: ManifestName,
     at: Offset,

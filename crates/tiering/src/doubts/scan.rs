@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use hawser_model::{Offset, ProducerId, Timestamp, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Kind, Outcome};
 
-use super::holes::{Hole, Part};
-use crate::command::Failure;
+use super::holes::{Hole, Part, STAMP_ERROR, written_after};
+use crate::command::{Failure, UNKNOWN_TIME};
 use crate::condition::unless_lost;
 use crate::manifest::Summary;
 use crate::objects::{Found, Objects};
@@ -21,10 +21,21 @@ pub struct Commit {
     pub producer: ProducerId,
     /// See [`BatchHeader::serial`].
     pub serial: Option<TransactionSerial>,
-    /// When its marker was appended.
+    /// Its marker was appended by then.
     pub at: Timestamp,
+    /// Where the search for its other markers must begin.
+    pub written_after: Timestamp,
     pub offsets: Range<Offset>,
     pub is_torn: bool,
+}
+
+/// What a transaction is called in all its partitions.
+pub type Name = (ProducerId, u32);
+
+impl Commit {
+    pub fn name(&self) -> Option<Name> {
+        Some((self.producer, self.serial?.get()))
+    }
 }
 
 /// Which commits some hole may concern.
@@ -33,6 +44,8 @@ pub struct Wanted {
     /// Before this, only those of the `producers` are.
     all_since: Timestamp,
     producers: BTreeSet<ProducerId>,
+    /// If set, no others are.
+    pub only: Option<BTreeSet<Name>>,
 }
 
 impl Wanted {
@@ -40,10 +53,18 @@ impl Wanted {
         let start = |it: &Hole| it.since - slack;
         let general = holes.clone().filter(|it| it.producer.is_none());
         Self {
-            since: holes.clone().map(start).min().unwrap_or_default(),
+            since: holes.clone().map(start).min().unwrap_or(UNKNOWN_TIME - slack),
             all_since: general.map(start).min().unwrap_or_default(),
             producers: holes.filter_map(|it| it.producer).collect(),
+            only: None,
         }
+    }
+
+    /// Returns whether that is further than before.
+    pub fn reach_back(&mut self, to: Option<Timestamp>) -> bool {
+        let Some(to) = to.filter(|&it| it < self.since) else { return false };
+        (self.since, self.all_since) = (to, to);
+        true
     }
 }
 
@@ -51,24 +72,29 @@ struct Scan<'a> {
     part: &'a mut Part,
     wanted: &'a Wanted,
     room: &'a Cell<usize>,
-    open: BTreeMap<ProducerId, Range<Offset>>,
+    /// With [`Commit::written_after`].
+    open: BTreeMap<ProducerId, (Range<Offset>, Timestamp)>,
+    /// The stamp of the object's last batch. Those before it are no newer, whatever their own stamps say.
+    appended_by: Timestamp,
     commits: Vec<Commit>,
     /// Once there is no room, the place of the commit that stands for all of a producer's further ones.
     joined: BTreeMap<ProducerId, usize>,
 }
 
-/// Begins at the first object that has a batch from `since` on, and tells the partition's holes of their markers.
+/// Begins at the first object that may have a wanted marker, and tells the partition's holes of their markers.
 /// What is damaged is passed over: the restore stops there, and asks again once that is put back or given up.
 pub async fn commits(
     objects: &Objects,
     part: &mut Part,
     wanted: &Wanted,
-    since: Timestamp,
     room: &Cell<usize>,
 ) -> Result<Vec<Commit>, Failure> {
-    let Some(manifest) = part.manifest else { return Ok(Vec::new()) };
-    let (open, commits, joined) = Default::default();
-    let (mut scan, mut next) = (Scan { part, wanted, room, open, commits, joined }, None);
+    let since = wanted.since;
+    let manifest = part.manifest.filter(|_| part.last_marked_at.is_none_or(|it| it >= since));
+    let Some(manifest) = manifest else { return Ok(Vec::new()) };
+    let (open, appended_by, commits, joined) = Default::default();
+    let mut scan = Scan { part, wanted, room, open, appended_by, commits, joined };
+    let mut next = None;
     loop {
         let is_due = |it: &Summary| next.is_some() || it.last_appended_at >= since;
         let entry = match objects.look_for(manifest, next.unwrap_or(manifest.start), is_due).await?
@@ -87,13 +113,16 @@ pub async fn commits(
             let head =
                 async { objects.head(objects.at(manifest, last).await?.name(manifest)).await };
             for it in unless_lost(head.await)?.iter().flat_map(|it| &it.unended) {
-                scan.open.insert(it.producer, it.offsets.clone());
+                let last = Offset::new(it.offsets.end.get().saturating_sub(1)).max(manifest.start);
+                let after = written_after(objects, manifest, last).await?;
+                scan.open.insert(it.producer, (it.offsets.clone(), after));
             }
         }
         let Some(head) = unless_lost(objects.head(name).await)? else {
             scan.pass_damage();
             continue;
         };
+        scan.appended_by = head.own.last_appended_at;
         let reads = head.blocks.iter().map(|it| objects.block(name, it));
         let mut blocks = stream::iter(reads).buffered(BLOCKS_AT_ONCE);
         while let Some(block) = blocks.next().await {
@@ -117,7 +146,8 @@ impl Scan<'_> {
         match header.contents.kind {
             Kind::Plain => {}
             Kind::Transactional => {
-                self.open.entry(producer).or_insert(header.base..header.base).end = header.end();
+                let start = self.open.get(&producer).map_or(header.base, |it| it.0.start);
+                self.open.insert(producer, (start..header.end(), header.appended_at - STAMP_ERROR));
             }
             Kind::Marker { .. } if producer == ProducerId::ALL_COPIED => {
                 self.open.retain(|it, _| it.may_be_issued_here());
@@ -127,8 +157,8 @@ impl Scan<'_> {
     }
 
     fn end(&mut self, producer: ProducerId, outcome: Outcome, marker: &BatchHeader) {
-        let (offsets, at, serial) =
-            (self.open.remove(&producer), marker.appended_at, marker.serial());
+        let (offsets, after) = self.open.remove(&producer).unzip();
+        let (at, serial) = (marker.appended_at.min(self.appended_by), marker.serial());
         let is_torn = offsets.as_ref().is_none_or(|it| self.part.has_torn(producer, it));
         if let Some(serial) = serial {
             self.part
@@ -140,12 +170,21 @@ impl Scan<'_> {
         let Some(offsets) = offsets.filter(|_| is_wanted && outcome == Outcome::Commit) else {
             return;
         };
-        let commit = Commit { producer, serial, at, offsets, is_torn };
+        let written_after = after.unwrap_or(at).min(at - STAMP_ERROR);
+        let commit = Commit { producer, serial, at, written_after, offsets, is_torn };
+        if self
+            .wanted
+            .only
+            .as_ref()
+            .is_some_and(|only| commit.name().is_none_or(|it| !only.contains(&it)))
+        {
+            return;
+        }
         if let Some(room) = self.room.get().checked_sub(1) {
             self.room.set(room);
             self.commits.push(commit);
         } else if let Some(joined) = self.joined.get(&producer).map(|&it| &mut self.commits[it]) {
-            (joined.offsets.end, joined.at) = (commit.offsets.end, at);
+            (joined.offsets.end, joined.at) = (commit.offsets.end, at.max(joined.at));
         } else if !is_torn {
             self.joined.insert(producer, self.commits.len());
             self.commits.push(Commit { serial: None, ..commit });

@@ -138,7 +138,7 @@ impl Forks {
         self.marks.iter().any(|it| it.starts_with(&start))
     }
 
-    fn has_original_dropped(&self, folder: TopicFolder) -> bool {
+    pub fn has_original_dropped(&self, folder: TopicFolder) -> bool {
         let mark = drop_mark(folder);
         self.others.iter().filter_map(|it| it.strip_prefix(&mark)).any(|by| !self.is_copy(by))
     }
@@ -177,17 +177,17 @@ pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
     Ok(topics)
 }
 
-/// Every partition of the other topics that this one's cluster has in the store and has not given up, each with its
-/// furthest manifest.
-pub async fn partitions_beside(
+/// Every partition of the topics that the cluster has in the store and has not given up, each with its furthest
+/// manifest.
+pub async fn partitions_of(
     objects: &Objects,
-    own: TopicFolder,
+    forks: &Forks,
+    except: Option<TopicFolder>,
 ) -> Result<Vec<(TopicFolder, u32, Option<ManifestName>)>, Failure> {
     let within = |folder| keys(objects, Request::Folders { folder });
-    let (forks, mut all) = (Forks::of(objects, own.cluster).await?, Vec::new());
-    for topic in
-        within(format!("{}/", own.cluster)).await?.into_iter().filter(|it| *it != topic_folder(own))
-    {
+    let (except, mut all) = (except.map(topic_folder), Vec::new());
+    let topics = within(format!("{}/", forks.cluster)).await?;
+    for topic in topics.into_iter().filter(|it| Some(it) != except.as_ref()) {
         let partitions = within(topic).await?.into_iter();
         let heads = try_join_all(partitions.map(|it| newest_head(objects, it))).await?;
         let heads = || heads.iter().flatten();

@@ -30,6 +30,8 @@ struct Lost {
     logs: [Vec<Batch>; PARTITIONS],
     manifests: [Option<ManifestName>; PARTITIONS],
     transactions: Vec<Transaction>,
+    /// When each batch was truly appended. `None` for the objects of a feature level without notes.
+    times: Option<[Vec<Timestamp>; PARTITIONS]>,
 }
 
 fn folder_of(place: usize) -> TopicFolder {
@@ -39,18 +41,30 @@ fn folder_of(place: usize) -> TopicFolder {
 impl Lost {
     /// Three producers have up to one transaction open each. A step takes up to a second.
     fn after_writes(seed: u64) -> Self {
+        Self { times: None, ..Self::after_writes_with(seed, 1000, 0..0) }
+    }
+
+    /// During the steps of the `outage`, stamps are far too late.
+    fn after_writes_with(seed: u64, longest_step_ms: i64, outage: Range<usize>) -> Self {
+        let mut times = <[Vec<Timestamp>; PARTITIONS]>::default();
         let (mut rig, mut logs) = (Rig::new(seed, SMALL), <[Vec<Batch>; PARTITIONS]>::default());
         let (mut transactions, mut now, epoch) =
             (Vec::<Transaction>::new(), 0, ProducerEpoch::new(0));
         let mut open = [(); 3].map(|()| (TransactionSerial::default(), Vec::new(), 0));
         let mut steps = 0..200;
         while steps.next().is_some() || open.iter().any(|it| !it.1.is_empty()) {
-            now += rig.random.random_range(1..1000);
+            now += rig.random.random_range(1..longest_step_ms);
             let (number, time) = (rig.random.random_range(0..3), Timestamp::new(now));
             let id = ProducerId::issued_by(ProducerRange::new(1), 0, number as u32);
             let mut append = |place: usize, batch: Submitted| {
                 let at = Offset::new(logs[place].len() as u64);
-                logs[place].push(batch.place(at, LeaderEpoch::new(0), time));
+                let late_ms = if outage.contains(&steps.start) { 100 * longest_step_ms } else { 0 };
+                logs[place].push(batch.place(
+                    at,
+                    LeaderEpoch::new(0),
+                    Timestamp::new(now + late_ms),
+                ));
+                times[place].push(time);
                 at
             };
             let (serial, unmarked, index) = &mut open[number];
@@ -68,7 +82,7 @@ impl Lost {
                 }
             }
         }
-        Self { rig, logs, manifests: [None; PARTITIONS], transactions }
+        Self { rig, logs, manifests: [None; PARTITIONS], transactions, times: Some(times) }
     }
 
     fn upload(&mut self, place: usize, end: usize) {
@@ -82,7 +96,18 @@ impl Lost {
             let object = Some(NewObject { range, chunks, aborted: Vec::new(), committed });
             let (folder, partition, base) =
                 (folder_of(place), place as u32 % 2, self.manifests[place]);
-            let write = Write { folder, partition, base, object, ..self.rig.draft(0) };
+            let times = self.times.iter().flat_map(|it| &it[place]);
+            let notes = (0..)
+                .zip(times)
+                .map(|(end, it)| Note { end: Offset::new(end), at: Timestamp::new(it.get() - 1) });
+            let write = Write {
+                folder,
+                partition,
+                base,
+                object,
+                notes: notes.collect(),
+                ..self.rig.draft(0)
+            };
             let Ok(Reply::Written(it)) = self.rig.run(Command::Write(write.into())) else {
                 panic!()
             };
@@ -124,13 +149,21 @@ impl Lost {
 
     /// The places in `transactions`, each with a partition in which it is in doubt.
     fn in_doubt(&mut self, losses: &[Loss]) -> BTreeSet<(usize, usize)> {
+        self.in_doubt_if(losses, false)
+    }
+
+    /// The first topic has the `losses`. If the second `was_restored` before, it is searched only for those.
+    fn in_doubt_if(&mut self, losses: &[Loss], was_restored: bool) -> BTreeSet<(usize, usize)> {
         let mut found = BTreeSet::new();
         for first in [0, 2] {
-            let histories = (0..).zip(self.manifests[first..first + 2].iter().copied()).collect();
+            let planned = if first > 0 && was_restored { 0 } else { 2 };
+            let histories =
+                (0..).zip(self.manifests[first..first + planned].iter().copied()).collect();
+            let given_up = losses.iter().map(|it| (folder_of(0), it.clone())).collect();
             let losses = if first == 0 { losses.to_vec() } else { Vec::new() };
             let (plan, folder) =
                 (Source { histories, losses, ..Source::default() }.into(), folder_of(first));
-            let reply = self.rig.run(Command::Doubts { folder, plan, is_forked: false });
+            let reply = self.rig.run(Command::Doubts { folder, plan, is_forked: false, given_up });
             let Ok(Reply::Doubts(doubts)) = reply else { panic!("{reply:?}") };
             for (number, it) in self.transactions.iter().enumerate() {
                 let producer = it.producer.copied_from(&topic_folder(folder));
@@ -187,6 +220,61 @@ fn a_transaction_is_in_doubt_in_all_its_uploaded_parts_or_is_whole_and_in_none()
 }
 
 #[test]
+fn that_holds_after_an_outage_of_the_controllers_and_however_far_apart_its_markers_are() {
+    let (mut torn, mut shown) = (0, 0);
+    for seed in 0..200 {
+        let outage = if seed % 2 == 0 { 150..170 } else { 0..0 };
+        let mut lost = Lost::after_writes_with(seed, 60_000, outage.clone());
+        for place in 0..PARTITIONS - 1 {
+            let end = lost.logs[place].len() - lost.rig.random.random_range(0..20);
+            lost.upload(place, end);
+        }
+        let idle =
+            Horizon { folder: folder_of(3), partition: 1, uploaded_end: Offset::ZERO, at: END };
+        let horizons = Horizons { partitions: vec![idle], torn: Vec::new() };
+        lost.rig.run(Command::Vouch { broker: NodeId::new(1), horizons }).unwrap();
+
+        let in_doubt = lost.in_doubt(&[]);
+
+        for (number, Transaction { parts, .. }) in lost.transactions.iter().enumerate() {
+            let uploaded = parts.iter().filter(|(place, it)| it.start < lost.end(*place));
+            let verdicts =
+                BTreeSet::from_iter(uploaded.map(|it| in_doubt.contains(&(number, it.0))));
+            let is_whole = parts.iter().all(|(place, it)| it.end <= lost.end(*place));
+            torn += usize::from(!is_whole && !verdicts.is_empty());
+            shown += usize::from(verdicts.contains(&false));
+            assert!(
+                is_whole || !verdicts.contains(&false),
+                "seed {seed} shows a part of {parts:?}"
+            );
+            assert!(verdicts.len() < 2, "seed {seed} has two verdicts on {parts:?}");
+        }
+    }
+    assert!(torn > 200 && shown > 200 * 35, "{torn} were torn, and {shown} shown");
+}
+
+#[test]
+fn a_topic_that_has_no_object_yet_may_have_a_part_of_any_transaction() {
+    let mut lost = Lost::after_writes_with(1, 1000, 0..0);
+    (0..2).for_each(|it| lost.upload(it, lost.logs[it].len()));
+    lost.vouch(Vec::new());
+    let unstored =
+        Horizon { folder: folder_of(2), partition: 0, uploaded_end: Offset::MAX, at: END };
+    let horizons = Horizons { partitions: vec![unstored], torn: Vec::new() };
+    lost.rig.run(Command::Vouch { broker: NodeId::new(9), horizons }).unwrap();
+
+    let in_doubt = lost.in_doubt(&[]);
+
+    for (number, Transaction { parts, .. }) in lost.transactions.iter().enumerate() {
+        let is_torn = parts.iter().any(|it| it.0 == 2);
+        assert!(
+            !is_torn || parts.iter().all(|it| it.0 == 2 || in_doubt.contains(&(number, it.0))),
+            "{parts:?}"
+        );
+    }
+}
+
+#[test]
 fn an_idle_partition_leaves_nothing_in_doubt_once_it_is_vouched_for() {
     let mut lost = Lost::after_writes(1);
     lost.upload_all();
@@ -210,10 +298,14 @@ fn a_transaction_that_its_cluster_hides_is_in_doubt_and_no_other() {
 }
 
 #[test]
-fn a_transaction_that_a_damaged_object_tears_is_in_doubt_in_the_topics_other_partitions() {
+fn a_transaction_that_a_damaged_object_tears_is_in_doubt_in_the_other_partitions_of_every_topic() {
     let mut torn = 0;
-    for seed in 0..50 {
-        let mut lost = Lost::after_writes(seed);
+    for seed in 0..100 {
+        let mut lost = if seed < 50 {
+            Lost::after_writes(seed)
+        } else {
+            Lost::after_writes_with(seed, 1000, 0..0)
+        };
         lost.upload_all();
         lost.vouch(Vec::new());
         let key = format!("{}0/{:020}-", topic_folder(folder_of(0)), 25);
@@ -223,19 +315,22 @@ fn a_transaction_that_a_damaged_object_tears_is_in_doubt_in_the_topics_other_par
             panic!()
         };
 
-        let in_doubt = lost.in_doubt(std::slice::from_ref(&loss));
+        let in_doubt = lost.in_doubt_if(std::slice::from_ref(&loss), seed % 2 == 0);
 
         for (number, Transaction { parts, .. }) in lost.transactions.iter().enumerate() {
             let is_hit = |(place, it): &(usize, Range<Offset>)| {
                 *place == 0 && it.start < loss.offsets.end && at < it.end
             };
-            if parts.iter().any(is_hit) && parts.iter().any(|it| it.0 == 1) {
-                assert!(in_doubt.contains(&(number, 1)), "seed {seed} shows a part of {parts:?}");
+            for (other, _) in parts.iter().filter(|it| it.0 > 0 && parts.iter().any(is_hit)) {
+                assert!(
+                    in_doubt.contains(&(number, *other)),
+                    "seed {seed} shows a part of {parts:?}"
+                );
                 torn += 1;
             }
         }
     }
-    assert!(torn > 50, "only {torn} were torn");
+    assert!(torn > 200, "only {torn} were torn");
 }
 
 #[test]

@@ -102,6 +102,7 @@ impl Rig {
                 committed: Default::default(),
             }),
             withheld: Default::default(),
+            notes: Vec::new(),
             topic: TopicDescription { name: "scans".into(), partitions: 2, ..Default::default() },
         }
     }

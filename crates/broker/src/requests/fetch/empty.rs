@@ -7,13 +7,14 @@
 //! over a hole to the next record. But KafkaJS never moves by an empty batch, and kafka-go panics at
 //! two in a row.
 
-use hawser_model::metadata::{TornTransaction, WriteOff};
+use hawser_model::metadata::TornTransaction;
 use hawser_model::{Offset, ProducerId};
 use hawser_protocol::batch::{Batch, BatchHeader, Kind, up_to_bytes};
 use hawser_replication::{Elsewhere, is_given_up};
 
 use super::look::Records;
 use super::session::EmptyBatches;
+use crate::replicas::sought_in;
 use crate::requests::context::Context;
 
 pub enum Sifted {
@@ -88,15 +89,8 @@ fn is_torn_elsewhere(
     Batch { header, .. }: &Batch,
 ) -> Option<bool> {
     let Some(by) = shunned_producer(records, header) else { return Some(false) };
-    let sought = cx.view.cluster.intents().torn_elsewhere(by, records.partition);
     let cluster = &cx.view.cluster;
-    let can_doubt = || {
-        cluster.feature_level() >= WriteOff::TEARS_LEVEL
-            && cluster.topic(records.partition.topic).is_some_and(|it| !it.is_internal())
-    };
-    if sought.is_empty() || !can_hide(cx, records) && !can_doubt() {
-        return Some(false);
-    }
+    let Some(sought) = sought_in(cluster, records.partition, by) else { return Some(false) };
     let log = cx.replicas().log(records.replica_id)?;
     // Only a mirror reads an open transaction, and it does not wait for the end.
     if log.open_since(by).is_some_and(|first| first <= header.base) {

@@ -214,9 +214,9 @@ pub fn from(
     let needs_outcomes = reader.committed_only || bounds.last_stable < settled_end;
     let last = if needs_outcomes { bounds.last_stable } else { bounds.high_watermark };
     let end = if reader.shuns_torn {
-        let in_doubt = named.partition.transactions_in_doubt().map(|it| &it.offsets);
-        let in_doubt = in_doubt.chain(view.cluster.restoring_in_doubt(named.topic, named.id.index));
-        in_doubt.filter(|it| it.end > offset).map(|it| it.start).fold(last, Offset::min)
+        let restoring = view.cluster.restoring_in_doubt(named.topic, named.id.index);
+        let restoring = restoring.filter(|it| it.end > offset).map(|it| it.start);
+        restoring.fold(last.min(named.partition.undecided_from(offset)), Offset::min)
     } else {
         last
     };
@@ -278,6 +278,10 @@ fn readable_follower<'a>(
     let is_in_sync = replica.state == ReplicaState::InSync
         && local.follower().is_some_and(Follower::is_accepted)
         && !cx.is_controller_unreachable();
-    (is_in_sync && reader.takes_followers || reader.is_debugging_replica)
+    // A leader that has heard of tiering first may have given it a start that is only that of the disks.
+    let knows_start = local.log.earliest() <= named.partition.start.offset
+        || local.log.tier().is_some()
+        || !cx.view.config.settings.has_object_store;
+    (is_in_sync && knows_start && reader.takes_followers || reader.is_debugging_replica)
         .then_some((replica.id, &local.log))
 }

@@ -7,14 +7,17 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::metadata::{AccessChange, MirrorState, Permits, Quota, Record, SourceTopicId};
-use hawser_model::{PartitionId, TopicId, mirroring};
+use hawser_model::metadata::{
+    AccessChange, MirrorState, Origin, Permits, Quota, Record, SourceTopicId,
+};
+use hawser_model::{PartitionId, Tiering, TopicId, mirroring};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Unshared;
 
 use super::{edit_origins, new_origin};
 use crate::loss::Loss;
 use crate::notes::Note;
+use crate::policy::Shape;
 use crate::state_machine::held_names::HeldNames;
 use crate::state_machine::outcome::{Outcome, reject};
 use crate::state_machine::pending::PendingImage;
@@ -124,4 +127,22 @@ pub fn discard(
         pending.record(Record::SetAside { id, name: new });
     }
     Ok(())
+}
+
+/// Adds the configs that no source dictates, of the topic that a reversal replaces by this copy. Returns its
+/// replication factor, unless too few brokers are left for that.
+pub fn inherit(
+    pending: &PendingImage,
+    name: &str,
+    configs: &mut BTreeMap<String, String>,
+) -> Option<u16> {
+    let cluster = pending.cluster();
+    let replaced = pending.notes().reserved_for(name).and_then(|_| cluster.last_set_aside(name))?;
+    let own = replaced.settings.overrides.iter().filter(|(name, _)| !Origin::dictates(name));
+    configs.extend(own.map(|(name, value)| (name.clone(), value.clone())));
+    if configs.get("cleanup.policy").is_some_and(|it| it.contains("compact")) {
+        configs.retain(|name, _| !Tiering::has_config(name));
+    }
+    let replicas = Shape::of(replaced).replicas;
+    u16::try_from(replicas).ok().filter(|_| replicas <= cluster.brokers().len())
 }

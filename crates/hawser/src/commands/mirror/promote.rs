@@ -16,7 +16,7 @@ use anyhow::{Result, bail, ensure};
 use hawser_mirror::progress::{self, Progress, Report, Surveys};
 use hawser_mirror::survey::Survey;
 use hawser_model::Offset;
-use hawser_model::metadata::{Acl, MirrorState};
+use hawser_model::metadata::{Acl, Findings, MirrorState, Origin};
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, TopicName};
 use hawser_protocol::peer::admin::{CutOver, Judged, MirrorChange};
@@ -25,7 +25,7 @@ use serde::Serialize;
 
 use super::bans::{self, Choice};
 use super::status::{self, ASK_AGAIN_AFTER, Look, ensure_running, state_of};
-use super::{change, some_of};
+use super::{change, doubts, some_of};
 use crate::remote::http::OtherRelease;
 use crate::remote::{Brokers, Target, check};
 use crate::show;
@@ -43,6 +43,8 @@ const LEASE_MARGIN: Duration = Duration::from_secs(2);
 const DESCRIBE_PRODUCERS_VERSION: i16 = 0;
 const TORN: &str =
     "among those, the rest of any transaction that is committed here in other partitions";
+const FROM_FORKS: &str =
+    "whatever the source has beyond the offsets at which the copies were promoted";
 
 /// An offset for each partition, by topic.
 type Forks = BTreeMap<String, Vec<Offset>>;
@@ -53,6 +55,8 @@ struct Promotion {
     /// What the source has, or may have, and the copy lacks.
     missing: Vec<String>,
     aborted: Vec<Aborted>,
+    /// How many lines it has added to `hawser transaction list`.
+    in_doubt: usize,
     lifted_bans: Vec<Acl>,
     kept_bans: Vec<Acl>,
     /// ACLs that hold here, and not at the source.
@@ -150,8 +154,23 @@ fn print_unforced(target: &Target, name: &str, promotion: &Promotion) -> Result<
 }
 
 /// What an earlier run has found to be missing, if it came so far.
-fn concluded(reports: &[Report]) -> Option<Vec<String>> {
-    reports[0].about.as_ref()?.findings.missing.clone()
+pub fn concluded(reports: &[Report]) -> Option<Vec<String>> {
+    let mut lines = reports[0].about.as_ref()?.findings.missing.clone()?;
+    // The offsets of a wide mirror are stored only as numbers.
+    if lines.iter().any(|it| it == FROM_FORKS) {
+        lines.retain(|it| it != FROM_FORKS);
+        lines.splice(..0, from_on(&reports[0].forks));
+    }
+    Some(lines)
+}
+
+/// What is stored of the lines that say what may be missing, which begin with the `offsets`. It has a limit.
+fn stored(offsets: Vec<String>, others: impl Iterator<Item = String>) -> Vec<String> {
+    let is_wide = offsets.iter().map(String::len).sum::<usize>() > Findings::MOST_MISSING_BYTES / 4;
+    let lines =
+        if is_wide { vec![FROM_FORKS.to_owned()] } else { offsets }.into_iter().chain(others);
+    // The controller must find room for the line that counts the rest.
+    Findings::shortened(lines.collect(), Findings::MOST_MISSING_BYTES - 100)
 }
 
 /// Nothing here can fence the source. From this look on, a broker watches it for clients that are still there.
@@ -175,7 +194,11 @@ fn look_back(target: &Target, name: &str, forks: &Forks, before: Option<&Survey>
         match look() {
             Ok(missing) => {
                 // If this is not recorded, another run looks again.
-                _ = change(target, name, MirrorChange::Conclude(missing.clone()));
+                _ = change(
+                    target,
+                    name,
+                    MirrorChange::Conclude(stored(Vec::new(), missing.iter().cloned())),
+                );
                 return missing;
             }
             Err(why) if began.elapsed() > LAST_LOOK_PATIENCE => {
@@ -250,27 +273,36 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
         }
         Err(why) => last_known(&running, &reports, why),
     };
-    missing.extend(from_on(&ends).chain(progress::uncompared(&running)));
-    missing.push(TORN.to_owned());
+    missing.extend(progress::uncompared(&running));
+    let is_restore = reports[0].about.as_ref().is_some_and(|it| it.from.is_empty());
+    let mut in_doubt = 0;
+    if is_restore || target.status()?.features.level < Origin::DOUBTS_FROM {
+        missing.push(TORN.to_owned());
+    } else {
+        in_doubt = doubts::find_and_record(target, name, (&copy, ends.keys()), &mut missing)?;
+    }
     let aborted = open_transactions(target, &copy, &reports, &mut missing);
-    let forks = progress::forks(&copy, &reports[0], |partition| {
-        let open = aborted.iter().filter(|it| it.partition == partition);
-        Offset::from_wire(open.map(|it| it.first_offset).min()?)
-    });
+    let mut first_open = BTreeMap::new();
+    for it in &aborted {
+        let first = first_open.entry(&*it.partition).or_insert(it.first_offset);
+        *first = it.first_offset.min(*first);
+    }
+    let forks = progress::forks(&copy, &reports[0], |it| Offset::from_wire(*first_open.get(it)?));
     let named = aborted.iter().map(|Aborted { partition, producer_id, first_offset }| {
         format!("{partition}: the transaction of producer {producer_id} from offset {first_offset} on, which was open and is aborted")
     });
     let cut_over = CutOver {
         forks,
         lifted,
-        missing: Some(named.chain(missing.clone()).collect()),
+        missing: Some(stored(from_on(&ends).collect(), missing.iter().cloned().chain(named))),
         ..CutOver::default()
     };
     let promoted = promote(target, name, &reports, &copy, cut_over)?;
+    missing.extend(from_on(&ends));
     let share_groups =
         copy.groups.iter().filter(|it| it.1.values().flatten().any(|it| it.1.1.is_none()));
     let share_repeats = share_groups.map(|(name, _)| (name.clone(), None)).collect();
-    Ok(print(target, name, &Promotion { missing, aborted, share_repeats, ..promoted }))
+    Ok(print(target, name, &Promotion { missing, aborted, in_doubt, share_repeats, ..promoted }))
 }
 
 fn promote(
@@ -428,7 +460,7 @@ fn await_brokers(target: &Target, name: &str) {
 
 fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
     await_brokers(target, name);
-    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans, surplus_acls, groups_moved, groups_left, share_repeats }| {
+    target.print(promotion, |Promotion { topics, missing, aborted, in_doubt, lifted_bans, kept_bans, surplus_acls, groups_moved, groups_left, share_repeats }| {
         let mut lines = vec![format!("The mirror '{name}' is promoted.")];
         lines.extend((!topics.is_empty()).then(|| format!("These topics take writes now: {}", some_of(topics))));
         for (fate, bans) in [("are undone here", lifted_bans), ("hold here too", kept_bans)] {
@@ -457,9 +489,16 @@ fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
         }
         if !aborted.is_empty() {
             let row = |it: &Aborted| [it.partition.clone(), it.producer_id.to_string(), it.first_offset.to_string()];
-            lines.push("\nThese transactions were open, and are aborted. The source may have committed them, and \
-                        their records in other partitions may be committed here.".to_owned());
+            lines.push("\nThese transactions were open, and are aborted. The source may have committed them.".to_owned());
             lines.push(show::table(["PARTITION", "PRODUCER", "FIRST OFFSET"], aborted.iter().map(row)));
+        }
+        if *in_doubt > 0 {
+            lines.push(format!(
+                "\nIn doubt: {}. They were committed, but may lack parts here. read_committed consumers wait there. \
+                 `hawser transaction list` shows them. `hawser transaction abort --restored` hides them all, and `commit` in \
+                 place of `abort` shows what there is of them.",
+                show::count(*in_doubt, "transaction")
+            ));
         }
         lines.join("\n")
     });

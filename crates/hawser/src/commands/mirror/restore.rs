@@ -21,7 +21,8 @@ use hawser_model::text::escape_line;
 use hawser_node::api::{self, Restore, StoredTopic};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{
-    ConfigChange, Edit, Layout, MirrorChange, NewTopic, Reply, Request, SourceTopic,
+    ConfigChange, Edit, Layout, MOST_NEW_PARTITIONS, MirrorChange, NewTopic, Reply, Request,
+    SourceTopic,
 };
 use serde_json::json;
 
@@ -75,6 +76,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     let partitions =
         progress::wait(target, (&mut mirror, source_id), &name, arguments.accept_loss)?;
+    if mirror.state != MirrorState::Promoted {
+        doubts::spread(target, source_id, &mirror)?;
+    }
     change(target, &mirror.name, MirrorChange::Promote(Default::default()))?;
     // Each broker hears of the promotion before it reports, and only then takes writes.
     _ = status::reports(target, &mirror.name);
@@ -231,7 +235,8 @@ fn lift_retention(
 }
 
 fn check_topic(target: &Target, restore: &Restore, may_exist: bool) -> Result<()> {
-    let layout = Layout::Counts { partitions: Some(1), replicas: None };
+    let partitions = (restore.mirror.source.histories.len() as u32).min(MOST_NEW_PARTITIONS);
+    let layout = Layout::Counts { partitions: Some(partitions), replicas: None };
     let topics =
         vec![NewTopic { name: restore.topic.clone(), layout, settings: restore.configs.clone() }];
     let reply = target.ask(&Request::CreateTopics { topics, validate_only: true })?;

@@ -230,10 +230,10 @@ fn status<'a>(mirror: &'a str, reports: &'a [Report], progress: &'a Progress) ->
             .extend(origin.halts.iter().map(|(index, halt)| format!("{topic}-{index}: {halt}")));
     }
     let findings = reports[0].about.iter().map(|it| &it.findings);
-    let faults = findings.clone().flat_map(|it| &it.faults);
+    let faults = findings.flat_map(|it| &it.faults);
     troubles.extend(faults.map(|(topic, why)| format!("{topic}: {why}")));
     troubles.retain(|it| !progress.caught_up && !progress.faults.contains(it));
-    let missing = findings.flat_map(|it| it.missing.iter().flatten());
+    let missing = super::promote::concluded(reports).into_iter().flatten();
     troubles.extend(missing.map(|it| format!("may be missing: {it}")));
     let is_exposed = reports[0].about.as_ref().is_some_and(|it| it.is_exposed);
     troubles.extend(is_exposed.then(|| EXPOSED.to_owned()));

@@ -167,7 +167,6 @@ fn stale_is_unlisted(address: &str) -> Result<bool> {
 }
 
 #[test]
-#[should_panic(expected = "a part of a transaction")]
 fn a_forced_promotion_shows_all_of_a_transaction_or_none() {
     let (source, copy) = pair().unwrap();
     say(&source, "topic grow scans --partitions 2").and_then(|_| catch_up(&copy)).unwrap();
@@ -184,6 +183,47 @@ fn a_forced_promotion_shows_all_of_a_transaction_or_none() {
 
     let said = say(&copy, "mirror promote old --force").unwrap();
 
-    assert!(said.contains("the rest of any transaction"), "{said}");
-    assert!([0, 20].contains(&bills()), "it shows a part of a transaction");
+    assert!(said.contains("In doubt: 1 transaction"), "{said}");
+    let read = || say(&copy, "consume scans --partition 1 --count 1").unwrap();
+    assert!(say(&copy, "transaction list").unwrap().contains("scans-1"));
+    say(&copy, "transaction abort --restored").unwrap();
+    feed(&mut command(&copy, "produce scans --partition 1"), numbers(20..21)).unwrap();
+    assert_eq!((read(), bills()), (numbers(20..21), 0));
+}
+
+#[test]
+fn a_forced_promotion_has_nothing_in_doubt_that_a_status_has_found_to_be_copied() -> Result<()> {
+    let (source, copy) = pair()?;
+    say(&source, "topic grow scans --partitions 2")?;
+    let mut kcat = hawser_stock::kcat()?;
+    kcat.args(["-P", "-b", source.bootstrap(), "-t", "scans", "-K=", "-Xtransactional.id=billing"]);
+    feed(&mut kcat, String::from_iter((0..20).map(|key| format!("{key}=bill\n"))))?;
+    wait_until("the markers", || {
+        super::values(&source).is_ok_and(|it| it.matches("bill").count() == 20)
+    })?;
+    catch_up(&copy)?;
+    source.kill(1)?;
+
+    let said = say(&copy, "mirror promote old --force")?;
+
+    assert!(!said.contains("In doubt"), "{said}");
+    assert_eq!(super::values(&copy)?.matches("bill").count(), 20);
+    copy.finish()
+}
+
+#[test]
+fn an_operators_request_may_name_200_000_partitions() -> Result<()> {
+    let cluster = one_broker().start()?;
+    let loss = |index| {
+        let offsets = serde_json::json!({ "start": 1_u64 << 40, "end": 1_u64 << 41 });
+        serde_json::json!({ "topic": [u64::MAX, 1], "partition": index, "offsets": offsets })
+    };
+    let show =
+        serde_json::json!({ "topics": [], "losses": Vec::from_iter((0..200_000).map(loss)) });
+    let request = serde_json::json!({ "Mirror": ["old", { "Show": show }] });
+
+    let answer = cluster.node(1).post("/admin", &request)?;
+
+    assert_eq!(answer.to_string(), r#"{"Each":[{"Ok":null}]}"#);
+    cluster.finish()
 }

@@ -164,6 +164,24 @@ fn a_reversal_says_how_the_copies_will_differ() -> Result<()> {
 }
 
 #[test]
+fn a_reversal_keeps_the_sites_own_configs_and_the_protection_of_what_it_sets_aside() -> Result<()> {
+    let first = crate::one_broker().set("controller.policy.protected_topics", "scans").start()?;
+    say(&first, "topic create scans --partitions 1 --set min.insync.replicas=3")?;
+    let second = super::mirror_of(&first)?;
+    say(&second, "mirror promote old")?;
+
+    let reversal = ask(&first, &reversal_from(&second))?;
+
+    catch_up(&first)?;
+    let settings = say(&first, "topic settings scans")?;
+    let mut rows = settings.lines().map(|it| Vec::from_iter(it.split_whitespace().take(2)));
+    assert!(rows.any(|it| it == ["min.insync.replicas", "3"]), "{settings}");
+    let deletion = format!("topic delete {}", reversal["set_aside"]["scans"].as_str().unwrap());
+    assert!(complaint_of(&mut command(&first, &deletion)).contains("protected_topics"));
+    first.finish().and(second.finish())
+}
+
+#[test]
 fn a_reversal_does_not_replace_a_running_mirror_with_other_patterns() -> Result<()> {
     let (first, second) = pair()?;
     say(&first, "topic create bills --partitions 1")?;

@@ -60,6 +60,7 @@ fn upload_partition(
             object: Some(NewObject { range: at..at + 1, chunks, aborted, committed }),
             topic: TopicDescription { name: "scans".into(), partitions: partition + 1, configs },
             withheld: withheld.clone(),
+            notes: Vec::new(),
         };
         let reply =
             tiering.complete(hawser_tiering::Command::Write(write.into()), |it| store.apply(it))?;
@@ -110,6 +111,19 @@ fn a_transaction_that_may_go_on_beyond_a_gap_and_the_last_upload_is_not_restored
         cluster.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_restore_is_judged_by_the_policy_with_all_its_partitions() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    upload_partition(store.path(), 2, &[None], 0, &Withheld::default())?;
+    let builder =
+        crate::one_broker().set("tiering.url", format!("file://{}", store.path().display()));
+    let cluster = builder.set("controller.policy.partitions.min", 3).start()?;
+
+    say(&cluster, "restore scans")?;
+
+    cluster.finish()
 }
 
 fn producer_at(cluster: &Cluster, offset: i64) -> Result<ProducerId> {

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use super::{Cluster, Topic};
-use crate::TopicId;
+use crate::{Compaction, TopicId};
 
 impl Cluster {
     pub(super) fn set_aside(&mut self, id: TopicId, name: &str) {
@@ -20,6 +20,16 @@ impl Cluster {
         self.catalog_version += 1;
         // Each id without a topic counts among the revocations.
         self.last_topic = self.last_topic.next();
+    }
+
+    /// The last topic of this name that was set aside, unless it has been deleted.
+    pub fn last_set_aside(&self, name: &str) -> Option<&Topic> {
+        let start = Topic::aside_name(name, TopicId::new(u32::MAX));
+        let start = start.rsplit_once('.').expect("its id follows a dot").0;
+        let similar =
+            self.topic_ids.range(start.to_owned()..).take_while(|it| it.0.starts_with(start));
+        let own = similar.filter(|(aside, id)| **aside == Topic::aside_name(name, **id));
+        self.topic(own.map(|(_, &id)| id).max()?)
     }
 }
 
@@ -35,6 +45,11 @@ impl Topic {
         Self::is_set_aside_name(&self.name)
     }
 
+    /// One that is set aside keeps even its tombstones.
+    pub fn compaction(&self) -> Option<Compaction> {
+        self.settings.effective_compaction().filter(|_| !self.is_set_aside())
+    }
+
     /// Whether it is for applications. Clients are told that any other is internal.
     pub fn is_for_applications(&self) -> bool {
         !self.is_internal() && !self.is_set_aside()
@@ -42,9 +57,18 @@ impl Topic {
 
     /// Its id keeps it apart from other topics of its name that were set aside.
     pub fn name_once_set_aside(&self) -> String {
-        let (prefix, suffix) = (Self::SET_ASIDE_PREFIX, format!(".{}", self.id.get()));
-        let kept = self.name.len().min(Self::LONGEST_NAME - prefix.len() - suffix.len());
-        format!("{prefix}{}{suffix}", &self.name[..kept])
+        Self::aside_name(&self.name, self.id)
+    }
+
+    fn aside_name(name: &str, id: TopicId) -> String {
+        let (prefix, suffix) = (Self::SET_ASIDE_PREFIX, format!(".{}", id.get()));
+        let kept = name.len().min(Self::LONGEST_NAME - prefix.len() - suffix.len());
+        format!("{prefix}{}{suffix}", &name[..kept])
+    }
+
+    /// The name that a topic had before it was set aside, as far as its present name has room for that.
+    pub fn former_name(name: &str) -> Option<&str> {
+        Some(name.strip_prefix(Self::SET_ASIDE_PREFIX)?.rsplit_once('.')?.0)
     }
 }
 
@@ -52,6 +76,22 @@ impl Topic {
 mod tests {
     use super::*;
     use crate::metadata::Record;
+
+    #[test]
+    fn a_topic_that_is_set_aside_is_compacted_no_more() {
+        let (mut cluster, id) = (Cluster::default(), TopicId::new(1));
+        let compacted = [("cleanup.policy".to_owned(), "compact".to_owned())].into();
+        let settings = crate::TopicSettings::default().overridden(compacted).unwrap().into();
+        cluster.apply(&Record::Topic { id, name: "users".into(), settings });
+        assert!(cluster.topic(id).unwrap().compaction().is_some());
+
+        cluster.apply(&Record::SetAside {
+            id,
+            name: cluster.topic(id).unwrap().name_once_set_aside(),
+        });
+
+        assert_eq!(cluster.topic(id).unwrap().compaction(), None);
+    }
 
     #[test]
     fn a_topic_that_is_set_aside_frees_its_name_as_a_deletion_does() {
@@ -66,6 +106,9 @@ mod tests {
             assert_eq!((Topic::check_name(&aside), cluster.revocations()), (Ok(()), 1));
             assert!(cluster.topic_named(&aside).is_some_and(Topic::is_set_aside));
             assert!(cluster.topic_named(&name).is_none() && !cluster.was_deleted(id));
+            assert_eq!(cluster.last_set_aside(&name).map(|it| it.id), Some(id));
+            assert!(cluster.last_set_aside("scan").is_none());
+            assert!(name.starts_with(Topic::former_name(&aside).unwrap()));
             cluster.apply(&create(cluster.next_topic()));
             assert!(cluster.topic_named(&name).unwrap().recreation.is_some());
         }

@@ -55,6 +55,13 @@ impl Remote {
                     outcome = outcome.and(Err(why.context(format!("share group {name}"))));
                     continue;
                 }
+                let untold = group.topics.iter().flat_map(|topic| {
+                    let rows = topic.partitions.iter().filter(|it| it.start_offset < 0);
+                    rows.map(|it| {
+                        (topic.topic_name.to_string(), it.partition_index.cast_unsigned())
+                    })
+                });
+                self.untold_starts.insert(name.clone(), untold.collect());
                 let starts = group.topics.iter().map(|topic| {
                     let rows = topic.partitions.iter().filter_map(|it| {
                         Some((

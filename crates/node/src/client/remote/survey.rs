@@ -103,6 +103,7 @@ impl Remote {
                 Some(End {
                     high_watermark: high_watermark?,
                     has_open_transaction: stable? < high_watermark?,
+                    last_stable: stable?,
                     uncommitted: log_end?.get().saturating_sub(high_watermark?.get()),
                 })
             };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hawser_model::metadata::{Acl, Halt, Mirror, Permits, Source, SourceTopicId};
+use hawser_model::metadata::{Acl, Cut, Halt, Mirror, Permits, Source, SourceTopicId};
 use hawser_model::{LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, TransactionSerial};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,11 @@ pub enum MirrorChange {
     Strays(BTreeMap<String, (u32, Offset)>),
     /// From a broker: the source hides these transactions, since they have lost a batch.
     Hide(BTreeSet<(ProducerId, TransactionSerial)>),
+    /// From a broker: see [`hawser_model::metadata::Origin::cuts`]. By the id that each topic has at the source.
+    #[serde(skip)]
+    Cuts(BTreeMap<SourceTopicId, Vec<Cut>>),
+    /// Leaves these copied transactions to an operator, unless they are in doubt or hidden already.
+    Doubt(Vec<Doubted>),
     /// The look at the source after the promotion has found this to be missing.
     Conclude(Vec<String>),
     /// A reversal's plan has shown the operator that the topics with these ids would lose that much.
@@ -63,6 +68,16 @@ pub enum MirrorChange {
         run: u64,
         revoked: Permits,
     },
+}
+
+/// Committed transactions of a partition that may lack parts in others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubted {
+    /// The id that the topic has here.
+    pub topic: SourceTopicId,
+    pub partition: u32,
+    /// See [`hawser_model::metadata::Doubts::transactions`].
+    pub transactions: Vec<(ProducerId, Range<Offset>)>,
 }
 
 /// Offsets of a partition that the other site cannot be shown to have got.
@@ -121,7 +136,9 @@ hawser_format::schema! {
         31 Show { 0 topics: Vec<SourceTopicId>, 1 losses: Vec<Unshared> } [since 6],
         32 Strays(topics: BTreeMap<String, (u32, Offset)>) [since 6],
         33 Hide(torn: BTreeSet<(ProducerId, TransactionSerial)>) [since 6],
+        140 Cuts(topics: BTreeMap<SourceTopicId, Vec<Cut>>) [since 7], 141 Doubt(partitions: Vec<Doubted>) [since 7],
     }
+    struct Doubted { 0 topic: SourceTopicId, 1 partition: u32, 2 transactions: Vec<(ProducerId, Range<Offset>)> }
     struct Unshared { 0 topic: SourceTopicId, 1 partition: u32, 2 offsets: Range<Offset> }
     struct CutOver {
         0 forks: BTreeMap<String, Vec<Offset>>, 1 lifted: Vec<Acl>,

@@ -1,6 +1,8 @@
 //! Tiering is turned on and off, and paused, by Kafka's topic configs.
 
 use hawser_protocol::peer::admin::{ConfigChange, Edit, Reply, Request};
+use hawser_protocol::peer::control::FromController;
+use hawser_sim::clients::requests::{NO_EPOCH, Want};
 
 use super::*;
 
@@ -37,6 +39,33 @@ fn configs_that_cannot_be_honoured_are_refused_with_the_reason() {
     let table = sim.create_partition_with([A, B, C], &[("cleanup.policy", "compact")]);
     configure(&mut sim, A, table, "cleanup.policy", "delete");
     assert_refused(&mut sim, table, TIERED[0], "ever compacted");
+}
+
+#[test]
+fn a_follower_that_has_yet_to_hear_of_tiering_tells_no_local_start_as_the_logs() {
+    let mut sim = Sim::with(with_store(never_sorting(short_memory(4))));
+    let scans = sim.create_partition_with([A, B, C], &TIERED[2..]);
+    let mut truck = sim.sender(scans);
+    write_history(&mut sim, &mut truck, 10);
+    sim.run_for(seconds(2));
+    sim.hold(|packet| {
+        packet.to == B
+            && matches!(&packet.message, Some(Message::ToBroker(FromController::Changes { .. })))
+    });
+    let configs = TIERED[..2].iter().map(|it| (it.0.to_owned(), Edit::Set(it.1.to_owned())));
+    let topics =
+        vec![ConfigChange { topic: scans.topic, replace_all: false, edits: configs.collect() }];
+    sim.ask(A, Request::AlterTopics { topics, validate_only: false });
+
+    let want = Want { offset: Offset::new(10), leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
+    let request = requests::fetch(&[(&sim.target(scans), want)], millis(0));
+    for _ in 0..100 {
+        write_history(&mut sim, &mut truck, 1);
+        sim.run_for(millis(50));
+        let row = sim.request(B, &request, 16).unwrap().responses.remove(0).partitions.remove(0);
+        assert!(row.error_code != 0 || row.log_start_offset == 0, "{row:?}");
+    }
+    assert!(local_start(&sim, scans) > 0);
 }
 
 #[test]

@@ -33,6 +33,43 @@ fn a_torn_transaction_is_in_doubt_in_another_partition_that_is_compacted() {
     }
 }
 
+/// One transaction gives a key a value, and a second overwrites it, and loses a batch in another partition.
+/// Returns the offsets of the two values.
+fn overwrite_and_tear(sim: &mut Sim, truck: &mut Truck) -> [u64; 2] {
+    let (debits, credits) = (truck.scans, sim.create_partition([A, B, C]));
+    let earlier = sim.sender(debits).pack_keyed("debit", Some("earlier"));
+    let earlier = sim.write(&earlier);
+    let torn = truck.write(sim, "debit").unwrap();
+    (truck.scans, truck.sequence) = (credits, Sequence::ZERO);
+    let [_, lost] = ["credit", "fee"].map(|it| truck.write(sim, it).unwrap());
+    truck.end(sim, Commit).unwrap();
+    sim.run_for(millis(50));
+    give_up_at(sim, truck, lost, CORRUPT_BODY);
+    truck.scans = debits;
+    [earlier, torn]
+}
+
+#[test]
+fn compaction_waits_for_a_transaction_that_is_torn_elsewhere_although_nobody_has_read_it() {
+    let held_back = [("cleanup.policy", "compact"), ("min.compaction.lag.ms", "3600000")];
+    for settings in [&held_back[..], &[]] {
+        for outcome in [Abort, Commit] {
+            let (mut sim, mut truck) = truck_with(Protocol::V2, settings);
+            let [earlier, torn] = overwrite_and_tear(&mut sim, &mut truck);
+            let last = sim.sender(truck.scans).pack_keyed("last", Some("last"));
+            let last = sim.write(&last);
+            sim.run_for(seconds(2));
+            assert_eq!(sim.transactions_in_doubt().len(), usize::from(!settings.is_empty()));
+
+            compact(&mut sim, truck.scans);
+
+            decide(&mut sim, outcome);
+            sim.run_for(seconds(30));
+            assert_shows(&mut sim, &truck, &[if outcome == Abort { earlier } else { torn }, last]);
+        }
+    }
+}
+
 #[test]
 fn a_torn_transaction_with_a_compacted_hole_among_its_batches_is_in_doubt() {
     let settings = [("cleanup.policy", "compact"), ("min.compaction.lag.ms", "3600000")];
