@@ -38,10 +38,20 @@ Only the last was built. The first was [tried earlier](results/restore-up-to-the
 Five librdkafka producers wrote transactions of one to four records to six partitions of two topics, and aborted one in seven. Nodes were killed and paused five times, one broker was paused, and then all were killed.
 In eight runs of about 2,600 uploaded transactions each, no aborted one was shown, and no part of one before the decision or after `abort --restored`. After `commit --restored` all that had been uploaded was shown. Two runs also killed the command and a broker amid the restore.
 
+## Notes in place of stamps
+
+The first proof was wrong for a busy partition. A stamp errs late, so it can date a marker, but not the beginning of a hole. After an outage of the controllers it is [late by all of it](bugs/restore-believes-late-stamps.md).
+From level 7 on a leader *notes* its log's transactional end twice a second, with a time that the controller has confirmed. Each object's head has the latest note that it covers, and the stamp of the last marker, so that partitions without transactions are not read.
+
+To use no time at all was considered. Serial numbers say nothing of a partition to which a producer does not write, so nearly every transaction of the history would be in doubt.
+For the same reason older objects still go by their stamps: without those, `abort --restored` would hide all that they have.
+
+The windows of 10 s and 60 s are gone. Every topic is read from the first hole on, or from the last batch of a transaction that ended after it, so each restore sees the same markers. That reads more than before: up to an upload interval of every transactional topic.
+A topic remembers what its restore gave up, for later restores of its cluster, and a restore with a loss searches the topics that were restored before it. A partition without objects is known by its horizon.
+
 ## Limits
 
-- Markers over 10 s apart, or in another topic over a minute before its end, may not be matched. The transaction is then whole, but in doubt in only some partitions.
 - A stamp that a suspended machine made too early can pass for a proof.
 - A leader that has just started knows nothing of the kinds of its unuploaded batches, and vouches only after its next upload. A folder that its cluster has forgotten never gets a horizon, and puts all later transactions in doubt.
 - The partitions of a mirror's copy lag each by itself, so for copied transactions the times prove little.
-- The plan has an entry for each producer and partition, and no bound.
+- The plan has an entry for each producer and partition, up to `controller.max_config_bytes`: about 1.3 million by default.

@@ -1,6 +1,6 @@
 # A follower that has not heard of tiering tells its local start as the log's
 
-Status: open
+Status: fixed, wrong answer
 
 A wrong answer, for as long as one broker's metadata trails. No record is lost.
 
@@ -10,8 +10,8 @@ Seed 800000000020005 failed alike, two seconds after tiering was turned on. Thos
 **Cause.** Tiering had been turned on 0.8 s earlier. The leader uploaded, raised its local start, and fed that start to the follower, which trimmed its log. The follower's metadata was still from before the change.
 So its log had no tier, and `Log::earliest` gave the local start. That last step is read from the code, and not traced.
 
-**What may follow.** A consumer that reads from the nearest replica, behind that offset, may get OFFSET_OUT_OF_RANGE and be reset. That has not been seen.
+**Fix.** With an object store, a follower whose log starts beyond its metadata's start, and has no tier, sends consumers to the leader. To tell the metadata's start would have let a start go back.
 
-**A possible fix.** A follower tells clients of no start beyond the one in its own metadata, and sends them to the leader for earlier offsets.
+**Cost.** The same happens for a moment if an ordinary deletion reaches a follower before the metadata does.
 
-    cargo run --release -p hawser-sim -- replay 800000000012202 --log debug
+**Test.** `a_follower_that_has_yet_to_hear_of_tiering_tells_no_local_start_as_the_logs`.

@@ -1,8 +1,8 @@
 # A forced promotion can show a part of a transaction
 
-Status: not fixed
+Status: fixed, wrong answer
 
-Known since the mirror was built. No fix keeps P99, by which a forced promotion keeps all that was copied.
+Known since the mirror was built. It was long taken to be beyond any cure. The proof below shows that a copy cannot know, and not that it must show.
 
 **Cause.** Each partition is copied by itself, so one may have a transaction's commit while another lacks even its records.
 
@@ -24,6 +24,8 @@ Four producers wrote each transaction to three of six partitions, the source's t
 
 It failed. The source writes a transaction's markers one by one, so some never come. The promotion would also have to commit those, which needs markers that name their transaction, and clocks that agree. And one offline partition would stop the copying of all others.
 
-**What was done.** Every forced promotion says so. Before, only one that aborted a transaction did.
+**Fix.** The second of the rejected options, from feature level 7 on: [what cannot be proved whole is in doubt](../promotions-in-doubt.md).
 
-**Test.** `a_forced_promotion_shows_all_of_a_transaction_or_none` is expected to fail.
+**Cost.** After a failover, `read_committed` consumers wait for one more command.
+
+**Tests.** `a_forced_promotion_shows_all_of_a_transaction_or_none`, and over seeded loads `a_transaction_is_in_doubt_in_all_its_copied_parts_or_is_whole_and_in_none`.
