@@ -244,6 +244,10 @@ impl Broker {
                 }
             }
             Event::Tier { id, result } => self.replicas.take_tier_result(env, id, result),
+            Event::ChoreDone { id, result } => env.out.end_chore(id, result),
+            Event::Withheld { holder, records } => {
+                self.with_requests(|it, cx| it.take_back_shares(cx, holder, records))
+            }
             Event::Stop if self.phase.is_stopping() => {}
             Event::Stop => {
                 tracing::info!("shutting down; handing over partition leaderships first");

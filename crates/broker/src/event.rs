@@ -93,6 +93,11 @@ pub enum Effect {
         id: u64,
         command: hawser_tiering::Command,
     },
+    /// Must be run off the broker's thread, and get exactly one [`Event::ChoreDone`](crate::Event::ChoreDone).
+    Chore {
+        id: u64,
+        chore: crate::chore::Chore,
+    },
     /// The client quotas that the I/O layer must enforce from now on.
     Limit(Quotas),
     /// The topics whose batches the I/O layer must prepare from now on.

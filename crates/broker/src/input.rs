@@ -7,9 +7,12 @@ use hawser_access::{Rights, User};
 use hawser_mirror::calls;
 use hawser_model::{NodeId, Nonce, Now, Offset, PartitionId};
 use hawser_protocol::kafka::Request;
+use hawser_protocol::kafka::share_fetch::Withheld;
 use hawser_protocol::peer::{Message, admin};
+use hawser_share::Holder;
 use hawser_storage::Completion;
 
+use crate::chore::ChoreResult;
 use crate::config::ListenerId;
 use crate::event::{ConnectionId, DiskSlot, Greeting, RequestId};
 use crate::recovered_disk::RecoveredDisk;
@@ -77,6 +80,15 @@ pub enum Event {
     Tier {
         id: u64,
         result: Result<hawser_tiering::Reply, hawser_tiering::Failure>,
+    },
+    ChoreDone {
+        id: u64,
+        result: ChoreResult,
+    },
+    /// These records of a ShareFetch's response are not sent. It comes before that connection's next request.
+    Withheld {
+        holder: Holder,
+        records: Vec<Withheld>,
     },
     /// Begins a controlled shutdown: the broker hands over its leaderships, closes its disks, and
     /// then emits [`Effect::Exit`](crate::Effect::Exit).

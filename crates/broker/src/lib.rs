@@ -15,11 +15,12 @@
 //! | its parts | `backfills`, `confirmation`, `stream`, `disks`, `log_start`, `tier`, `tail_budget`, `overload_detector` | the replica fetchers, `LogManager` |
 //! | the replicas | `replicas`, `commit_waits`, `fragile_writers`, `compaction` | `Partition` |
 //! | lent to all | `env`: the `view`, the `outbox` and the `controller_link` | `MetadataCache`, `BrokerLifecycleManager` |
-//! | plain data | `waiter`, `event`, `config`, `metrics` | |
+//! | plain data | `waiter`, `event`, `chore`, `config`, `metrics` | |
 
 pub mod admission;
 mod backfills;
 mod broker;
+mod chore;
 mod clock;
 mod cluster_time;
 mod commit_waits;
@@ -67,6 +68,7 @@ mod waiter;
 mod workers;
 
 pub use broker::Broker;
+pub use chore::{Chore, ChoreResult};
 pub use config::{Config, ListenerId, Security, Settings};
 pub use event::{Caller, ConnectionId, DiskSlot, Effect, Greeting, Proof, RequestId};
 pub use group_lag::{Ends, GroupOffsets, GroupSnapshot};

@@ -32,7 +32,7 @@ pub fn ask(
     let awaits_leases = matches!(request, Request::CreateTopics { .. }) || request.may_revoke();
     let timeout = if awaits_leases { TIMEOUT + LEASE } else { TIMEOUT };
     let checked = authorize(&env.view.cluster, rights, &request)
-        .and_then(|()| check_settings(env.view, &request));
+        .and_then(|()| check_settings(env.view, rights, &request));
     let reply = match (checked, request, env.controller.wait(env.view.now())) {
         (Err(why), ..) => Reply::Forbidden(why),
         (_, Request::Recover(consent), _) => {
@@ -81,13 +81,13 @@ pub fn asks_who_this_is(request: &kafka::Request) -> bool {
 }
 
 /// What depends on the settings of brokers, which the controller does not know.
-fn check_settings(view: &View, request: &Request) -> Result<(), Rejection> {
+fn check_settings(view: &View, rights: &Rights, request: &Request) -> Result<(), Rejection> {
     match request {
         Request::CreateTopics { topics, .. } => {
             topics.iter().try_for_each(|topic| check_size_if_internal(view, topic))
         }
         Request::AlterSettings { changes, .. } => {
-            changes.iter().try_for_each(|change| check_group_change(view, change))
+            changes.iter().try_for_each(|change| check_group_change(view, rights, change))
         }
         _ => Ok(()),
     }

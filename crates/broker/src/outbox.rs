@@ -12,6 +12,7 @@ use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::Message;
 use slab::Slab;
 
+use crate::chore::{Chore, ChoreResult};
 use crate::event::{Caller, Effect, Proof};
 use crate::waiter::{Outcome, Waiter};
 
@@ -30,6 +31,7 @@ pub struct Outbox {
     timers: BTreeMap<Timer, Waiter>,
     last_timer: u64,
     probes: Slab<Waiter>,
+    chores: Slab<Waiter>,
     just_woken: Vec<(Waiter, Outcome)>,
     /// A stack, with the next waiter to resume on top.
     to_resume: Vec<(Waiter, Outcome)>,
@@ -70,6 +72,17 @@ impl Outbox {
     pub fn end_probe(&mut self, id: u64, waits: bool) {
         let waiter = self.probes.remove(id as usize);
         self.wake(waiter, Outcome::Probed(waits));
+    }
+
+    /// The wait ends with the chore's outcome.
+    pub fn begin_chore(&mut self, chore: Chore, waiter: impl Into<Waiter>) {
+        let id = self.chores.insert(waiter.into()) as u64;
+        self.push(Effect::Chore { id, chore });
+    }
+
+    pub fn end_chore(&mut self, id: u64, ChoreResult(outcome): ChoreResult) {
+        let waiter = self.chores.remove(id as usize);
+        self.wake(waiter, outcome);
     }
 
     pub fn set_timer(&mut self, due: Instant, waiter: impl Into<Waiter>) -> Timer {

@@ -217,11 +217,11 @@ impl Requests {
                 }
             }
             RequestBody::ShareFetch(it) => {
-                let call = shares::Call::fetch(id, sender.listener, &it);
+                let call = shares::Call::fetch(id, (sender, &request.header), &it);
                 self.serve_share_call(cx, &rights, call)
             }
             RequestBody::ShareAcknowledge(it) => {
-                let call = shares::Call::acknowledge(id, sender.listener, &it);
+                let call = shares::Call::acknowledge(id, (sender, &request.header), &it);
                 self.serve_share_call(cx, &rights, call)
             }
             _ => self.purgatory.begin(cx, id, |cx| {

@@ -8,12 +8,15 @@
 //!
 //! Each wait ends exactly once, unless it is a timer that is cancelled.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use hawser_coordinator::{Granted, Name, Reply};
 use hawser_model::{
     Compaction, Instant, LeaderEpoch, NodeId, Now, Offset, PartitionId, ReplicaId,
     TransactionSerial,
 };
+use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin;
 use hawser_protocol::peer::backfill::Chunk;
@@ -205,6 +208,8 @@ pub enum CoordinatorTask {
 #[derive(Debug)]
 pub enum ShareDebt {
     Sync(Name),
+    /// Compressed dead letters for this partition are being checked.
+    Check(AskId, PartitionId),
     Letters(AskId),
     Bounds(AskId, PartitionId),
 }
@@ -226,10 +231,10 @@ pub struct QueueId(pub u64);
 #[derive(Debug)]
 pub enum QueueTask {
     Wake,
-    /// Takes batches to deliver.
+    /// Takes batches to deliver, or their gaps.
     Read,
-    /// Takes batches to copy into dead letters.
-    Copy,
+    /// Takes batches to copy into dead letters, or the letters.
+    Letters,
     /// Takes the offset of a time, at which the group starts.
     Search,
 }
@@ -289,6 +294,12 @@ pub enum Outcome {
     Admitted(Result<Option<TransactionSerial>, ErrorCode>),
     /// A log's start offset and high watermark, if its leader has told them.
     Bounds(Option<(Offset, Offset)>),
+    /// The offsets without a record in some compacted batches, up to the offset that is given too.
+    Gaps(Vec<Range<Offset>>, Offset),
+    /// A batch of dead letters. `None` if it would be too large for its topic.
+    Composed(Option<Box<Submitted>>),
+    /// `None` if the batch is corrupt.
+    Checked(Option<Box<Submitted>>),
 }
 
 /// The write may or may not commit. The variants map to the two error codes that every client

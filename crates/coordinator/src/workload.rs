@@ -55,6 +55,12 @@ impl Workload {
         is_admitted.then(|| self.spend(work)).ok_or(ErrorCode::CoordinatorLoadInProgress)
     }
 
+    /// Like [`Self::admit_read`], for one of the very many jobs that a request may ask for. Small ones have a limit too.
+    pub(crate) fn admit_one_of_many(&mut self, work: usize) -> Result<(), ErrorCode> {
+        (self.done < 2 * STEP_WORK).then_some(()).ok_or(ErrorCode::CoordinatorLoadInProgress)?;
+        self.admit_read(work)
+    }
+
     pub(crate) fn admits_large_job(&self) -> bool {
         let most = match self.is_for_timers {
             true => UNCOMMITTED_BYTES_FOR_TIMERS,

@@ -12,6 +12,7 @@
 //! | `shards-N` | help the broker's thread to settle the replicas of a large step |
 //! | `bulk`, or `bulk-haste` during a repair | the backfill links |
 //! | `status`, `log` | status queries between nodes for the console and metrics; the text log |
+//! | `chores` | the broker's work that runs a codec: dead letters, and the gaps in compacted batches |
 //! | `decode` | requests that are too costly to decode on a thread that serves connections |
 //! | `helper` | the hashing of passwords, the lookup of host names, snapshots of the metadata, and other rare work that blocks |
 //! | `handshakes`, `peer-handshakes`, `certificates` | the TLS handshakes of clients and of the peer port, and the reloading of TLS files |

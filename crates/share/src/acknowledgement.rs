@@ -57,6 +57,24 @@ impl Acknowledgements {
         self.0.iter().any(|it| it.1 == Kind::Renew)
     }
 
+    /// Whether any offset here has the same type in `earlier`. A renewal is never a repetition.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        self.iter().any(|(range, kind)| {
+            let overlapping = earlier.from(range.start).take_while(|it| it.0.start < range.end);
+            kind != Kind::Renew && overlapping.map(|it| it.1).any(|it| it == kind)
+        })
+    }
+
+    /// The end of the range that has `offset`, if that range is of this type and is no renewal.
+    pub(crate) fn said_until(&self, offset: Offset, kind: Kind) -> Option<Offset> {
+        let (range, said) = self.from(offset).next()?;
+        (range.start <= offset && *said == kind && kind != Kind::Renew).then_some(range.end)
+    }
+
+    fn from(&self, offset: Offset) -> impl Iterator<Item = &(Range<Offset>, Kind)> {
+        self.0[self.0.partition_point(|it| it.0.end <= offset)..].iter()
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Range<Offset>, Kind)> {
         self.0.iter().cloned()
     }

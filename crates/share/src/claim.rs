@@ -3,13 +3,16 @@
 //! # Invariant
 //!
 //! The members that fetch from a partition divide its span. So however many records each asks for, all
-//! of them have work while there is a backlog.
+//! of them have work while there is a backlog. A record's last attempt is the only record of its response.
 
 use std::ops::Range;
 
 use hawser_model::{Instant, Offset};
 
 use crate::{Holder, Rules};
+
+/// The most that a claim is rounded up to. Every sync carries the whole state, which may take a stretch for each.
+const MOST_ROUNDED: u64 = 1 << 14;
 
 /// Records that were acquired together, with the number of this delivery.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +29,9 @@ pub struct Claim {
     wanted: u64,
     /// The rest of a batch is taken whole, if it has at most this many records.
     rounds_up_to: u64,
+    /// Its response has records of other partitions.
+    follows_others: bool,
+    goes_alone: bool,
     acquired: Vec<Acquired>,
 }
 
@@ -45,7 +51,19 @@ impl Claim {
             members => (rules.span * 2 / 3 / members).max(1),
         };
         let (wanted, rounds_up_to) = (max_records.min(share), if is_exact { 0 } else { share });
-        Self { by, until: now + rules.lock, wanted, rounds_up_to, acquired: Vec::new() }
+        let (until, (follows_others, goes_alone, acquired)) =
+            (now + rules.lock, Default::default());
+        Self { by, until, wanted, rounds_up_to, follows_others, goes_alone, acquired }
+    }
+
+    /// For a response that already has this many records of other partitions.
+    pub fn after(self, records: u64) -> Self {
+        Self { follows_others: records > 0, ..self }
+    }
+
+    /// Whether its response must take no records of further partitions.
+    pub fn goes_alone(&self) -> bool {
+        self.goes_alone
     }
 
     pub fn is_met(&self) -> bool {
@@ -60,7 +78,8 @@ impl Claim {
     /// what is left of the span. Returns how many it takes.
     pub(crate) fn take(&mut self, rules: &Rules, run: Range<Offset>, count: u16, room: u64) -> u64 {
         let length = run.end - run.start;
-        let suspect_from = rules.delivery_limit.div_ceil(2).max(2);
+        let suspect_from =
+            rules.delivery_limit.div_ceil(2).max(2).min(rules.delivery_limit.saturating_sub(1));
         let taken = if self.is_met() || room == 0 {
             0
         } else if count >= suspect_from {
@@ -69,9 +88,10 @@ impl Claim {
             let is_last = count + 1 >= rules.delivery_limit;
             let part = length.checked_shr((count - suspect_from + 1).into()).unwrap_or(0);
             let part = if is_last { 1 } else { part.max(1) }.min(std::mem::take(&mut self.wanted));
-            if self.acquired.is_empty() { part.min(room) } else { 0 }
+            self.goes_alone |= self.acquired.is_empty() && !self.follows_others;
+            if self.acquired.is_empty() && !self.follows_others { part.min(room) } else { 0 }
         } else if length <= self.rounds_up_to {
-            length
+            length.min(MOST_ROUNDED)
         } else {
             length.min(self.wanted).min(room)
         };

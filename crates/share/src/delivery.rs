@@ -115,6 +115,17 @@ impl Delivery {
         }
     }
 
+    /// Takes back all that a member holds, and charges no attempt, since the member is not to blame. Returns whether
+    /// that is anything.
+    pub fn revoke(&mut self, holder: Holder) -> bool {
+        self.runs.update(self.start()..self.end(), |_, state| match state {
+            State::Acquired { count, by, .. } if by == holder => {
+                State::Available { count: count - 1 }
+            }
+            state => state,
+        })
+    }
+
     /// Finishes the available offsets in a range that has nothing to deliver: its records are deleted,
     /// compacted away or aborted, or are markers. Returns whether there were any.
     pub fn discard(&mut self, range: Range<Offset>) -> bool {
@@ -124,24 +135,31 @@ impl Delivery {
         })
     }
 
-    /// Applies all of them, or none. Offsets before the start are passed over.
+    /// Applies all of them, or none. Offsets before the start are passed over. So is what the holder repeats of
+    /// the `unconfirmed` ones, which were applied though it was not told so.
     pub fn acknowledge(
         &mut self,
         rules: &Rules,
         (holder, now): (Holder, Instant),
         acknowledgements: &Acknowledgements,
+        unconfirmed: &[&Acknowledgements],
     ) -> Result<(), Refusal> {
-        for (range, _) in acknowledgements.iter() {
+        for (range, kind) in acknowledgements.iter() {
             if self.start() < self.end() && range.end > self.end() {
                 return Err(Refusal::Malformed("the range reaches past the acquired records"));
             }
             let is_held = |state| matches!(state, State::Acquired { by, .. } if by == holder);
-            if !self.runs.within(range).all(|it| is_held(it.1)) {
+            let said_until =
+                |at: &Offset| unconfirmed.iter().find_map(|it| it.said_until(*at, kind));
+            let is_repeated = |part: Range<Offset>| {
+                std::iter::successors(Some(part.start), said_until).any(|it| it >= part.end)
+            };
+            if !self.runs.within(range).all(|(part, state)| is_held(state) || is_repeated(part)) {
                 return Err(Refusal::NotHeld);
             }
         }
         for (range, kind) in acknowledgements.iter() {
-            self.settle(rules, now, range, kind, |_, _| true);
+            self.settle(rules, now, range, kind, |by, _| by == holder);
         }
         Ok(())
     }

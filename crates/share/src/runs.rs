@@ -11,7 +11,7 @@ use std::ops::Range;
 use hawser_model::{Instant, Offset};
 
 /// A member of the group, as its leader numbers them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Holder(pub u64);
 
 /// `count` is the number of deliveries so far.

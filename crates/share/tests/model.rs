@@ -51,6 +51,7 @@ fn acknowledge(
         &RULES,
         (Holder(member), at(now)),
         &Acknowledgements::parse(batches.iter().copied())?,
+        &[],
     )
 }
 

@@ -8,20 +8,21 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use hawser_coordinator::{Context, Groups, Reply};
 use hawser_model::{NodeId, Offset, PartitionId, ReplicaId, TimestampKind};
 use hawser_protocol::batch::{Allowance, Submitted};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::control::AskId;
 use hawser_protocol::peer::share::{Answer, Request};
 
 use super::Coordinators;
 use super::shard::can_commit;
+use crate::chore::Chore;
 use crate::env::Env;
 use crate::group_lag::extent;
 use crate::replica_manager::ReplicaManager;
 use crate::view::{Named, View};
-use crate::waiter::{CoordinatorTask, Outcome, ShareDebt};
+use crate::waiter::{CoordinatorTask, Outcome, ShareDebt, Waiter};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,8 +33,7 @@ pub fn serve(
     from: NodeId,
     request: Request,
 ) {
-    let waiter =
-        |debt: ShareDebt| CoordinatorTask::AnswerShares { to: from, debt: debt.into() }.into();
+    let waiter = |debt| owed_to(from, debt);
     match request {
         Request::Sync { group, syncs } => {
             let sync = |groups: &mut Groups, context: &mut Context, ticket| {
@@ -49,16 +49,16 @@ pub fn serve(
             )
         }
         Request::Letters { id, partition, batch } => {
-            match append(env.view, replicas, partition, batch) {
-                Ok((replica_id, base)) => replicas.await_commit(
-                    env,
-                    replica_id,
-                    base,
-                    COMMIT_TIMEOUT,
-                    waiter(ShareDebt::Letters(id)),
-                ),
-                Err(code) => env.out.send(from, Answer::Letters { id, code: code.code() }.into()),
+            // Without an allowance, only a batch that is not compressed passes.
+            if let Ok(batch) = Submitted::check(batch.clone(), &mut Allowance::of(0)) {
+                return take_letters(env, replicas, (from, id), partition, Some(batch));
             }
+            let check = move || {
+                let mut allowance = Allowance::for_request(batch.len());
+                Outcome::Checked(Submitted::check(batch, &mut allowance).ok().map(Box::new))
+            };
+            let chore = Chore::new(partition.topic, check);
+            env.out.begin_chore(chore, waiter(ShareDebt::Check(id, partition)));
         }
         Request::Bounds { id, partition } => {
             match env.view.cluster.partition(partition).and_then(|it| it.leader) {
@@ -71,9 +71,31 @@ pub fn serve(
     }
 }
 
+fn owed_to(to: NodeId, debt: ShareDebt) -> Waiter {
+    CoordinatorTask::AnswerShares { to, debt: debt.into() }.into()
+}
+
+/// Without a `batch`, the letters were corrupt.
+fn take_letters(
+    env: &mut Env,
+    replicas: &mut ReplicaManager,
+    (from, id): (NodeId, AskId),
+    partition: PartitionId,
+    batch: Option<Submitted>,
+) {
+    let batch = batch.ok_or(ErrorCode::CorruptMessage);
+    match batch.and_then(|it| append(env.view, replicas, partition, it)) {
+        Ok((replica_id, base)) => {
+            let waiter = owed_to(from, ShareDebt::Letters(id));
+            replicas.await_commit(env, replica_id, base, COMMIT_TIMEOUT, waiter)
+        }
+        Err(code) => env.out.send(from, Answer::Letters { id, code: code.code() }.into()),
+    }
+}
+
 pub fn answer(
     env: &mut Env,
-    replicas: &ReplicaManager,
+    replicas: &mut ReplicaManager,
     to: NodeId,
     debt: ShareDebt,
     outcome: Outcome,
@@ -83,6 +105,9 @@ pub fn answer(
             Reply::SharesSynced(results) => Answer::Synced { group, results },
             _ => return,
         },
+        (ShareDebt::Check(id, partition), Outcome::Checked(batch)) => {
+            return take_letters(env, replicas, (to, id), partition, batch.map(|it| *it));
+        }
         (ShareDebt::Letters(id), Outcome::Committed(result)) => {
             Answer::Letters { id, code: result.err().map_or(0, |it| it.code().code()) }
         }
@@ -99,7 +124,7 @@ fn append(
     view: &View,
     replicas: &mut ReplicaManager,
     partition: PartitionId,
-    batch: Bytes,
+    mut batch: Submitted,
 ) -> Result<(ReplicaId, Offset), ErrorCode> {
     let topic = view.cluster.topic(partition.topic).ok_or(ErrorCode::UnknownTopicOrPartition)?;
     let named = Named::of(topic, partition.index.cast_signed())?;
@@ -111,8 +136,6 @@ fn append(
     } else if !can_commit(replicas, leading) {
         return Err(ErrorCode::NotEnoughReplicas);
     }
-    let mut allowance = Allowance::for_request(batch.len());
-    let mut batch = Submitted::check(batch, &mut allowance).or(Err(ErrorCode::CorruptMessage))?;
     // The sender has judged its size.
     if topic.settings.cleanup.compact && !batch.keyless.is_empty() {
         return Err(ErrorCode::InvalidRecord);

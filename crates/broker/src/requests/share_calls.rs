@@ -8,6 +8,7 @@ use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_model::{Instant, Map};
 use hawser_protocol::kafka::RequestBody;
+use hawser_protocol::kafka::share_fetch::Withheld;
 use hawser_protocol::peer::share;
 use hawser_share::Holder;
 
@@ -77,6 +78,10 @@ impl Requests {
             ShareTask::TimeOut(holder) => self.retry_share_fetch(cx, holder, true),
             task => self.shares.resume(cx, task, outcome),
         }
+    }
+
+    pub fn take_back_shares(&mut self, cx: &mut Context, holder: Holder, records: Vec<Withheld>) {
+        self.shares.take_back(cx, holder, records);
     }
 
     pub fn take_share_answer(&mut self, cx: &mut Context, answer: share::Answer) {

@@ -8,43 +8,56 @@
 //! A response that confirms an acknowledgement or delivers a record leaves only once the coordinator has
 //! committed the queue's state as it was after that request. That one wait makes acknowledgements durable,
 //! and shows that no later leader and no reset had taken the state over.
+//!
+//! Records that are acquired and never sent cost no attempt. What queues do by themselves is limited to [`STEP_WORK`] in
+//! a step, and nothing here runs a codec.
 
 mod answer;
 mod call;
+mod gaps;
 mod home;
 mod letters;
 mod link;
 mod offsets;
+mod pool;
 mod queue;
 mod queues;
 mod reading;
 mod sessions;
 mod start;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use hawser_access::Operation::Read;
 use hawser_access::{Resource, Rights};
-use hawser_model::PartitionId;
-use hawser_protocol::kafka::share_fetch::Failure;
+use hawser_model::{Instant, PartitionId};
+use hawser_protocol::kafka::share_fetch::{Failure, Withheld};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use hawser_protocol::peer::share;
-use hawser_share::Holder;
+use hawser_share::{Acquired, Holder};
 
 use super::context::Context;
 use crate::event::{ConnectionId, RequestId};
 use crate::outbox::Outbox;
-use crate::waiter::{Outcome, QueueId, ShareTask};
+use crate::waiter::{Outcome, QueueId, ShareTask, Waiter};
 pub use answer::Answer;
 pub use call::Call;
 use call::{CLOSING_EPOCH, Key, OPENING_EPOCH, Wish};
 pub use offsets::{Description, alter_offsets, delete_offsets, refuse_alteration, refuse_deletion};
 use queue::Budget;
 use queues::Queues;
-use sessions::{Open, Session, Sessions};
+use sessions::{Offers, Open, Session, Sessions};
 
 /// A session ends once more of its partitions than this do not exist, or may not be read.
 const MOST_UNREADABLE: usize = 1000;
+/// The unit of work is a look at one member. A step may do about a thousand reviews.
+const STEP_WORK: usize = 1 << 14;
+/// For a review, a turn, or one partition of a fetch.
+const QUEUE_WORK: usize = 16;
+const BETWEEN_SLICES: Duration = Duration::from_millis(1);
+/// The longest wait of the empty fetch that follows records which could not be sent.
+const PAUSE_AFTER_WITHHOLDING: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Shares {
@@ -52,9 +65,22 @@ pub struct Shares {
     queues: Queues,
     /// Their connections have closed, and their records are yet to be released.
     lost: Vec<Session>,
+    /// The records of the responses that wait for their coordinator.
+    unsent: BTreeMap<RequestId, Unsent>,
+    /// Those whose connections have closed, which are yet to be taken back.
+    undeliverable: Vec<Unsent>,
+    /// The time of the latest step, and how much it has done.
+    work: (Instant, usize),
+    /// When the work that a step has left goes on.
+    goes_on_at: Instant,
     /// The members to try next, each with the queue that may have records for it. Without one, its queue has ended.
     turns: VecDeque<(Holder, Option<QueueId>)>,
     bounds: offsets::Inquiries,
+}
+
+struct Unsent {
+    holder: Holder,
+    records: BTreeMap<QueueId, Vec<Acquired>>,
 }
 
 impl Shares {
@@ -68,6 +94,10 @@ impl Shares {
         };
         let session = self.sessions.get(holder);
         let displaced = session.open.take().map(|it| it.give_up(cx.out()));
+        let wish = call.wish.map(|it| match std::mem::take(&mut session.must_pause) {
+            true => Wish { max_records: 0, wait: it.wait.min(PAUSE_AFTER_WITHHOLDING), ..it },
+            false => it,
+        });
         let config = cx.view.share_config(&session.group);
         answer.begin_for(holder, config.lock_duration);
         if call.epoch == OPENING_EPOCH {
@@ -81,8 +111,9 @@ impl Shares {
         for (key, acknowledgements) in call.partitions {
             let Some(acknowledgements) = acknowledgements else { continue };
             let result = find(cx, rights, key).map_err(|code| (code, None)).and_then(|partition| {
-                let by = (&call.group, holder);
-                self.queues.acknowledge(cx, (partition, by), &config, &acknowledgements?)
+                let (by, acknowledgements) = ((&call.group, holder), acknowledgements?);
+                let said = (&acknowledgements, self.sessions.get(holder).unconfirmed(key));
+                Ok((self.queues.acknowledge(cx, (partition, by), &config, said)?, acknowledgements))
             });
             answer.note_acknowledgement(cx.view, key, result);
         }
@@ -93,15 +124,15 @@ impl Shares {
             self.queues.release(cx, holder, session.queues());
             return [displaced, Some(answer)];
         }
-        let Some(wish) = call.wish else { return [displaced, Some(answer)] };
-        self.fill(cx, rights, &mut answer, wish, wish.wait.is_zero());
+        let Some(wish) = wish else { return [displaced, Some(answer)] };
+        let offers = self.fill(cx, rights, &mut answer, wish, wish.wait.is_zero());
         // Acknowledgements are answered as soon as they are stored. The member then asks again.
         if answer.has_news() || wish.wait.is_zero() {
             return [displaced, Some(answer)];
         }
         let due = cx.view.now() + wish.wait;
         let timer = cx.out().set_timer(due, ShareTask::TimeOut(holder));
-        self.sessions.get(holder).open = Some(Open { answer, wish, timer });
+        self.sessions.get(holder).open = Some(Open { answer, wish, timer, offers });
         [displaced, None]
     }
 
@@ -109,13 +140,31 @@ impl Shares {
         self.queues.obstacle()
     }
 
-    fn enter(&mut self, cx: &Context, rights: &Rights, call: &Call) -> Result<Holder, Failure> {
+    fn enter(&mut self, cx: &mut Context, rights: &Rights, call: &Call) -> Result<Holder, Failure> {
         call.check()?;
         rights.check(Read, Resource::Group(&call.group)).map_err(|code| (code, None))?;
-        self.sessions.enter(call, cx.view.config.settings.coordinator.share.max_sessions)
+        let most = cx.view.config.settings.coordinator.share.max_sessions;
+        loop {
+            match self.sessions.enter(call, most) {
+                Err((ErrorCode::ShareSessionLimitReached, _))
+                    if let Some(holder) = self.sessions.one_to_evict(call, most) =>
+                {
+                    let mut session = self.sessions.close(holder);
+                    session
+                        .open
+                        .take()
+                        .into_iter()
+                        .for_each(|it| it.give_up(cx.out()).send_empty(cx.out()));
+                    self.unsent.retain(|_, it| it.holder != holder);
+                    self.queues.revoke(cx, holder, session.queues());
+                }
+                result => return result,
+            }
+        }
     }
 
-    /// Acquires records from the session's partitions, which take turns at being first.
+    /// Acquires records from the session's partitions, which take turns at being first. If they have less than the
+    /// fetch waits for, it returns what each has.
     fn fill(
         &mut self,
         cx: &mut Context,
@@ -123,14 +172,16 @@ impl Shares {
         answer: &mut Answer,
         wish: Wish,
         takes_any: bool,
-    ) {
+    ) -> Offers {
         let (holder, queues) = (answer.holder(), &mut self.queues);
         let session = self.sessions.get(holder);
         let config = cx.view.share_config(&session.group);
         let (mut served_last, mut joined) = (Vec::new(), Vec::new());
         for (&key, place) in &mut session.places {
             let by = (&session.group, holder);
-            match find(cx, rights, key).map(|partition| queues.join(cx, partition, by)) {
+            match find(cx, rights, key)
+                .map(|partition| queues.join(cx, partition, by, &session.client))
+            {
                 Ok(queue) => {
                     *place = Some(queue);
                     let is_due = key > session.first_served;
@@ -140,16 +191,19 @@ impl Shares {
             }
         }
         joined.append(&mut served_last);
-        let offered =
-            joined.iter().map(|it| queues.offered_bytes(cx, it.1, &config, wish.min_bytes));
-        if !takes_any
-            && wish.min_bytes > 1
-            && offered.fold(0, usize::saturating_add) < wish.min_bytes
-        {
-            return;
+        let (mut budget, mut offers) = (Budget::of(wish), Offers::default());
+        if !takes_any && wish.min_bytes > 1 && !budget.is_spent() {
+            for &(_, queue) in &joined {
+                offers.note(queue, queues.offered_bytes(cx, queue, &config, wish.min_bytes));
+            }
+            if offers.bytes < wish.min_bytes {
+                return offers;
+            }
         }
-        let mut budget = Budget::of(wish);
         for (key, queue) in joined {
+            if budget.is_spent() {
+                break;
+            }
             let is_first = budget.is_whole();
             if let Some(records) = queues.acquire(cx, queue, holder, &config, &mut budget) {
                 session.first_served = if is_first { key } else { session.first_served };
@@ -157,6 +211,7 @@ impl Shares {
                 answer.note_records(key, queue, records);
             }
         }
+        offers
     }
 
     /// The request of a member that waits for records.
@@ -177,7 +232,9 @@ impl Shares {
         match rights.map(|it| (it, it.check(Read, Resource::Group(&session.group)))) {
             None => return Some(open.give_up(cx.out())),
             Some((_, Err(code))) => return Some(open.give_up(cx.out()).refuse((code, None), None)),
-            Some((rights, _)) => self.fill(cx, rights, &mut open.answer, open.wish, is_overdue),
+            Some((rights, _)) => {
+                open.offers = self.fill(cx, rights, &mut open.answer, open.wish, is_overdue)
+            }
         }
         if is_overdue || open.answer.has_news() {
             return Some(open.give_up(cx.out()));
@@ -188,27 +245,87 @@ impl Shares {
 
     /// Ends a step's work, and stops at each member whose waiting request is worth another try.
     pub fn settle(&mut self, cx: &mut Context) -> Option<Holder> {
+        for Unsent { holder, records } in self.undeliverable.drain(..) {
+            records.into_iter().for_each(|(queue, it)| self.queues.undo(cx, queue, holder, &it));
+        }
         for session in self.lost.drain(..) {
             self.queues.release(cx, session.holder, session.queues());
         }
-        loop {
-            while let Some((holder, queue)) = self.turns.pop_front() {
-                if self.waiting(holder).is_some()
-                    && queue.is_none_or(|it| self.queues.give_turn(cx, it, holder))
-                {
+        let now = cx.view.now();
+        if self.work.0 != now {
+            self.work = (now, 0);
+        }
+        while self.work.1 < STEP_WORK {
+            if let Some((holder, queue)) = self.turns.pop_front() {
+                if self.is_worth_trying(cx, holder, queue) {
+                    self.work.1 += QUEUE_WORK * self.sessions.get(holder).places.len();
                     return Some(holder);
                 }
+            } else if let Some(members) =
+                self.queues.review_next(cx, &mut self.turns, |it| self.sessions.wants_records(it))
+            {
+                self.work.1 += QUEUE_WORK + members;
+            } else {
+                break;
             }
-            if !self.queues.review_next(cx, &mut self.turns) {
-                self.queues.send(cx);
-                return None;
+        }
+        self.queues.send(cx);
+        if self.goes_on_at <= now && (self.queues.needs_review() || !self.turns.is_empty()) {
+            self.goes_on_at = now + BETWEEN_SLICES;
+            cx.out().set_timer(self.goes_on_at, Waiter::Nobody);
+        }
+        None
+    }
+
+    /// Looks only at the queue whose turn it is, however many the member's session has.
+    fn is_worth_trying(
+        &mut self,
+        cx: &mut Context,
+        holder: Holder,
+        queue: Option<QueueId>,
+    ) -> bool {
+        self.work.1 += 1;
+        let Some(queue) = queue else { return self.waiting(holder).is_some() };
+        if !self.sessions.wants_records(holder) {
+            return false;
+        }
+        self.work.1 += QUEUE_WORK;
+        let session = self.sessions.get(holder);
+        if let Some(Open { wish, offers, .. }) =
+            session.open.as_mut().filter(|it| it.wish.min_bytes > 1)
+        {
+            let config = cx.view.share_config(&session.group);
+            offers.note(queue, self.queues.offered_bytes(cx, queue, &config, wish.min_bytes));
+            if offers.bytes < wish.min_bytes {
+                return false;
+            }
+        }
+        let has_records = self.queues.give_turn(cx, queue, holder);
+        while self.turns.pop_front_if(|it| !has_records && it.1 == Some(queue)).is_some() {}
+        has_records
+    }
+
+    /// For records that the I/O layer has taken out of a response.
+    pub fn take_back(&mut self, cx: &mut Context, holder: Holder, records: Vec<Withheld>) {
+        if self.sessions.find(holder).is_none() {
+            return;
+        }
+        let session = self.sessions.get(holder);
+        session.must_pause = true;
+        for Withheld { topic, index, acquired } in records {
+            let TopicRef::Id(topic) = topic else { unreachable!("share sessions go by topic id") };
+            if let Some(&Some(queue)) = session.places.get(&(topic, index)) {
+                self.queues.undo(cx, queue, holder, &acquired);
             }
         }
     }
 
     /// Whether there is nothing to wake or to settle, as on a broker that no share group uses.
     pub fn is_idle(&self) -> bool {
-        self.queues.is_empty() && self.turns.is_empty() && self.lost.is_empty()
+        self.queues.is_empty()
+            && self.turns.is_empty()
+            && self.lost.is_empty()
+            && self.undeliverable.is_empty()
     }
 
     pub fn wake(&mut self, partition: PartitionId) {
@@ -216,6 +333,8 @@ impl Shares {
     }
 
     pub fn disconnect(&mut self, out: &mut Outbox, connection: ConnectionId) {
+        let [first, last] = [0, u64::MAX].map(|serial| RequestId { connection, serial });
+        self.undeliverable.extend(self.unsent.extract_if(first..=last, |_, _| true).map(|it| it.1));
         for holder in self.sessions.of_connection(connection) {
             let mut session = self.sessions.close(holder);
             session.open.take().into_iter().for_each(|it| it.give_up(out).send_empty(out));

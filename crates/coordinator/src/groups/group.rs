@@ -297,8 +297,9 @@ impl Group {
         if !self.is_being_deleted {
             self.owner.settle(scope, is_blank);
         }
-        let own =
-            self.own_bytes(scope) + self.offsets.bytes(scope.group) + self.share_states.bytes();
+        let own = self.own_bytes(scope)
+            + self.offsets.bytes(scope.group)
+            + self.share_states.bytes(scope.group);
         let members = self.work() + self.membership.subscription_bytes() + self.queued_joins.1;
         let bytes = if is_blank { 0 } else { own + members };
         scope.memory_budget.recharge(&mut self.account, self.owner.user(), bytes);
@@ -331,7 +332,8 @@ impl Group {
         let has_finished = stale.len() < slice;
         stale.into_iter().for_each(|key| self.erase_offset(scope, key));
         let cluster = scope.cluster;
-        self.share_states.erase(scope, |it| cluster.was_deleted(it.topic));
+        let has_finished =
+            self.share_states.erase(scope, |it| cluster.was_deleted(it.topic)) && has_finished;
         scope.workload.spend(ITEM_WORK * self.offsets.count());
         if self.offsets.is_empty() && self.membership.is_vacated() {
             self.erase(scope);
@@ -356,7 +358,10 @@ impl Group {
             self.erase_offset(scope, key);
         }
         assert_eq!(self.offsets.bytes(scope.group), 0, "a deleted group's offsets take no memory");
-        self.share_states.erase(scope, |_| true);
+        if !self.share_states.erase(scope, |_| true) {
+            scope.postpone();
+            return;
+        }
         self.membership.erase(scope);
         if std::mem::take(&mut self.is_being_deleted) {
             scope.erase(Item::Deletion);

@@ -24,7 +24,7 @@ use hawser_protocol::kafka::messages::share_group_describe_response as described
 
 use super::client::Client;
 use super::consumer::assignor::Reader;
-use super::consumer::subscription::{Resolver, Subscription};
+use super::consumer::subscription::{Resolver, Subscription, Topics};
 use super::generation::next_generation;
 use super::memory_size::RECORDS_PER_MEMBER;
 use super::rebalances::{Cause, Reason};
@@ -174,7 +174,7 @@ impl Share {
         let now = scope.now.instant;
         let lost = Vec::from_iter(self.members.extract_if(.., |_, it| it.expires_at <= now));
         lost.first().inspect(|(id, it)| self.blame(scope, Reason::SessionExpired, id, &it.client));
-        lost.iter().for_each(|(id, _)| record::erase_member(scope, id));
+        lost.iter().for_each(|(id, member)| self.part_with(scope, id, member));
         if !lost.is_empty() || self.advance_at.is_some() {
             self.advance(scope);
         }
@@ -185,6 +185,24 @@ impl Share {
         }
         if let Some(next) = self.members.values().map(|member| member.expires_at).min() {
             scope.wake_by(next);
+        }
+    }
+
+    /// For each member that has been removed.
+    fn part_with(&mut self, scope: &mut Scope, id: &Name, member: &Member) {
+        self.note_awaited(scope, &member.subscription.topics);
+        record::erase_member(scope, id);
+    }
+
+    /// For each subscription that ends. Any of its topics that the group does not know has been created while the
+    /// member waited for it, so all its partitions count as added.
+    fn note_awaited(&mut self, scope: &mut Scope, topics: &Topics) {
+        let known = self.subscribed.len();
+        for topic in topics.names().iter().filter_map(|name| scope.cluster.topic_named(name)) {
+            self.subscribed.entry(topic.id).or_insert(0);
+        }
+        if self.subscribed.len() > known {
+            self.save(scope);
         }
     }
 

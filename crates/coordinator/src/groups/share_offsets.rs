@@ -10,6 +10,9 @@ use super::share_states::ShareProgress;
 use super::{Groups, check_group_id};
 use crate::Context;
 
+/// The work of describing one partition.
+const ROW_WORK: usize = 256;
+
 impl Groups {
     pub fn sync_shares(
         &mut self,
@@ -30,11 +33,12 @@ impl Groups {
             return Ok(Vec::new());
         };
         let Some(share) = group.membership().share() else { return Ok(Vec::new()) };
-        context.workload.admit_read(group.share_states().bytes() + group.work())?;
         let topics = share
             .subscribed()
             .iter()
             .filter_map(|(id, count)| Some((context.cluster.topic(*id)?, *count)));
+        let rows: usize = topics.clone().map(|it| it.0.partitions.len()).sum();
+        context.workload.admit_one_of_many(rows * ROW_WORK + group.share_states().bytes(""))?;
         let unread = topics.flat_map(|(topic, count)| {
             topic.partitions().map(move |it| ShareProgress::unread(it.0, count))
         });

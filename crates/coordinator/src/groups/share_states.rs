@@ -100,8 +100,9 @@ impl ShareStates {
         self.all.is_empty()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// Each state's record and tombstone repeat the group's id, so it is charged for that too.
+    pub fn bytes(&self, group: &str) -> usize {
+        self.bytes + self.all.len() * group.len()
     }
 
     pub fn progress(&self, cluster: &Cluster) -> impl Iterator<Item = ShareProgress> {
@@ -131,10 +132,16 @@ impl ShareStates {
     }
 
     /// The memory that the partition would gain with this snapshot, or by having a state at all.
-    pub fn charge_for(&self, partition: PartitionId, snapshot: Option<&Snapshot>) -> Charge {
-        let before = self.all.get(&partition).map(|it| bytes_of(it.0.snapshot.as_ref()));
+    pub fn charge_for(
+        &self,
+        group: &str,
+        partition: PartitionId,
+        snapshot: Option<&Snapshot>,
+    ) -> Charge {
+        let before =
+            self.all.get(&partition).map(|it| group.len() + bytes_of(it.0.snapshot.as_ref()));
         Charge {
-            bytes: bytes_of(snapshot).saturating_sub(before.unwrap_or(0)),
+            bytes: (group.len() + bytes_of(snapshot)).saturating_sub(before.unwrap_or(0)),
             is_new: before.is_none(),
         }
     }
@@ -147,7 +154,7 @@ impl ShareStates {
         sync: Sync,
         subscribed: Option<u32>,
     ) -> Option<Verdict> {
-        let Sync { partition, version, update } = sync;
+        let Sync { partition, version, update, .. } = sync;
         let Some((stored, activity)) = self.all.get_mut(&partition) else {
             let exists = scope.cluster.partition(partition).is_some();
             let Some(count) = subscribed.filter(|_| exists && update.is_none()) else {
@@ -159,7 +166,7 @@ impl ShareStates {
                 partition,
                 Stored { epoch, version, snapshot, reset_to: Offset::ZERO, copied: None },
             );
-            return self.sync(scope, Sync { partition, version, update }, subscribed);
+            return self.sync(scope, Sync { partition, version, update, terms: None }, subscribed);
         };
         if version.leader_epoch < stored.version.leader_epoch
             || update.as_ref().is_some_and(|it| it.epoch != stored.epoch)
@@ -203,11 +210,34 @@ impl ShareStates {
         self.save(scope, partition, Stored { epoch, version, snapshot, reset_to: start, copied });
     }
 
-    pub fn erase(&mut self, scope: &mut Scope, is_meant: impl Fn(PartitionId) -> bool) {
-        for partition in Vec::from_iter(self.all.keys().copied().filter(|it| is_meant(*it))) {
+    /// Erases as many of these states as the workload admits. Returns whether that is all of them.
+    pub fn erase(&mut self, scope: &mut Scope, is_meant: impl Fn(PartitionId) -> bool) -> bool {
+        let meant = Vec::from_iter(self.all.keys().copied().filter(|it| is_meant(*it)));
+        let work = meant.len() * (OFFSET_BYTES + scope.group.len());
+        for partition in meant {
+            if !scope.workload.admits(work) {
+                return false;
+            }
             self.remove(partition);
             scope.erase(Item::ShareState(partition));
         }
+        true
+    }
+
+    /// Whether the sender goes by configs that have been changed since, in a way that could skip a job, deliver an
+    /// aborted record or lose a dead letter.
+    pub fn is_outdated(&self, scope: &Scope, sync: &Sync, subscribed: Option<u32>) -> bool {
+        let Some(terms) = sync.terms.as_ref().filter(|it| it.as_of < scope.cluster.position) else {
+            return false;
+        };
+        let needs_start = match self.all.get(&sync.partition) {
+            Some((stored, _)) => stored.snapshot.is_none(),
+            None => subscribed.is_some_and(|it| first_snapshot(sync.partition, it).is_none()),
+        };
+        let config = super::share::config(scope);
+        needs_start && terms.reset.as_ref().is_some_and(|it| **it != config.reset.to_string())
+            || config.read_committed && !terms.read_committed
+            || config.dead_letter_topic.is_some() && !terms.has_dead_letters
     }
 
     pub fn replay(&mut self, partition: PartitionId, record: &Record) -> Result<(), Unreadable> {

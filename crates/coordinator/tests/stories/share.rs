@@ -181,6 +181,24 @@ fn a_partition_that_appears_after_the_subscription_is_known_to_be_new() {
 }
 
 #[test]
+fn a_topic_that_appears_under_a_member_is_new_however_that_member_goes_before_its_next_heartbeat() {
+    let partings: [fn(&mut Stage<Groups>, Worker); 3] = [
+        |stage, worker| stage.quit(&worker).unwrap(),
+        |stage, _| stage.pass(60 * SECOND),
+        |stage, it| stage.report(&mut Worker { topics: Some(vec!["none"]), ..it }).unwrap(),
+    ];
+    for part in partings {
+        let (mut stage, mut worker) = (stage_with(1), Worker::of(1, &["late"]));
+        stage.report(&mut worker).unwrap();
+        let late = stage.topic("late", 3);
+        part(&mut stage, worker);
+        stage.fail_over();
+        stage.report(&mut Worker::of(2, &["late"])).unwrap();
+        assert_eq!(stage.first_sizes(), [(late, 0)]);
+    }
+}
+
+#[test]
 fn a_group_has_one_type() {
     let mut stage = stage_with(1);
     let (scans, worker) = (at(stage.topic("scans", 1), 0), Worker::new(1));

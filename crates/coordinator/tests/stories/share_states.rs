@@ -24,7 +24,7 @@ impl Stage<Groups> {
             snapshot,
             activity: Default::default(),
         });
-        let syncs = vec![Sync { partition, version, update }];
+        let syncs = vec![Sync { partition, version, update, terms: None }];
         self.act(|groups, context| groups.sync_shares(context, GROUP, syncs))
             .pop()
             .map(|it| it.verdict)
@@ -177,4 +177,55 @@ fn a_mirror_moves_and_deletes_only_the_starts_that_nobody_here_has_gone_on_from(
     assert_eq!(copy(&mut stage, &[], &[first, third]), [8, 6]);
     stage.report(&mut Worker::new("ann")).unwrap();
     assert_eq!(copy(&mut stage, &[(second, 7), (third, 7)], &[]), [8, 6, 7]);
+}
+
+#[test]
+fn one_step_describes_only_so_many_partitions_whether_or_not_they_have_a_state() {
+    for partitions in [10, 10_000] {
+        let (mut stage, _) = subscribed();
+        stage.topic("scans", partitions);
+        let rows: usize = stage.act(|groups, context| {
+            let each = std::iter::repeat_with(|| groups.share_progress(context, GROUP));
+            each.take(1_000_000 / partitions as usize)
+                .map_while(Result::ok)
+                .map(|it| it.len())
+                .sum()
+        });
+        assert!((10_000..100_000).contains(&rows), "{rows}");
+    }
+}
+
+#[test]
+fn states_are_charged_for_their_groups_id_and_erased_in_slices() {
+    const PARTITIONS: u32 = 1000;
+    let (mut stage, group) = (stage_with(10 * PARTITIONS), "g".repeat(32_000));
+    let topic = stage.cluster.topic_named("scans").unwrap().id;
+    let fill = |stage: &mut Stage<Groups>, slices: u32| {
+        (0..slices).try_for_each(|slice| {
+            let indexes = slice * PARTITIONS..(slice + 1) * PARTITIONS;
+            let starts = indexes.map(|it| (at(topic, it), Offset::ZERO)).collect();
+            let result = stage.act(|groups, context| groups.reset_shares(context, &group, &starts));
+            stage.log.clear();
+            result
+        })
+    };
+    let is_slice = |stage: &Stage<Groups>| stage.workload.done < 12 << 20;
+
+    fill(&mut stage, 1).unwrap();
+    let mut tries = 1;
+    while stage
+        .act(|groups, context| groups.delete_shares(context, &group, [topic].into()))
+        .is_err()
+    {
+        tries += 1;
+        assert!(is_slice(&stage) && tries < 10);
+    }
+    assert!(is_slice(&stage));
+
+    stage.settings.memory_bytes = 48 << 20;
+    assert!(fill(&mut stage, 2).is_err());
+    stage.act(|groups, context| groups.delete(context, &group)).unwrap();
+    assert!(is_slice(&stage));
+    stage.pass(DAY);
+    assert!(stage.machine.share_topics(&group).is_none());
 }

@@ -51,6 +51,9 @@ struct Reset {
     #[arg(long = "partition", short, value_delimiter = ',', value_name = "PARTITION")]
     #[arg(requires = "topics")]
     partitions: Vec<u32>,
+    /// Make it a share group, if it does not exist yet [default: if it has a share group's configs]
+    #[arg(long)]
+    share: bool,
     /// Show what would be done, and do nothing
     #[arg(long)]
     plan: bool,
@@ -151,7 +154,12 @@ fn reset(brokers: &mut Brokers, arguments: &Reset) -> Result<Vec<Moved>> {
     if !arguments.plan {
         group.ensure_empty(brokers)?;
     }
-    let is_share = group.membership(brokers)?.is_some_and(|it| it.is_share);
+    let kind = group.membership(brokers)?.map(|it| it.is_share);
+    ensure!(kind != Some(false) || !arguments.share, "'{}' is a consumer group", arguments.group);
+    let is_share = match kind {
+        Some(is_share) => is_share,
+        None => arguments.share || group.has_share_configs(brokers)?,
+    };
     let before =
         if is_share { group.share_offsets(brokers)?.starts } else { group.offsets(brokers)? };
     let topics = if arguments.topics.is_empty() {
@@ -180,6 +188,12 @@ fn reset(brokers: &mut Brokers, arguments: &Reset) -> Result<Vec<Moved>> {
             let from = before.get(topic).and_then(|offsets| offsets.get(&partition)).copied();
             Moved { topic: topic.clone(), partition, from, to }
         }));
+    }
+    if kind.is_none() && !is_share && !arguments.plan {
+        eprintln!(
+            "'{}' is now a consumer group. For share consumers, delete it and reset it with --share.",
+            arguments.group
+        );
     }
     Ok(moved)
 }

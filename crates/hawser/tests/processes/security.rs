@@ -12,6 +12,7 @@ mod mirror_secrets;
 mod out_of_touch;
 mod producers;
 mod secrecy;
+mod share_groups;
 mod stock_clients;
 mod strangers;
 mod walk;

@@ -13,7 +13,7 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes, is_of_share_groups};
 
 use crate::client::Connection;
 use crate::one_broker;
-use crate::shell::{command, feed, say};
+use crate::shell::{ask, command, feed, say};
 
 const GROUP_RESOURCE: i8 = 32;
 /// Kafka's own keys of state are split at colons.
@@ -139,11 +139,78 @@ fn a_member_that_overspends_its_quota_is_told_to_wait_and_is_held_to_that() -> R
     let (mut bytes, mut throttle_ms) = (0, 0);
     while bytes < 400_000 {
         let answer = broker.call(&fetch, 2)?;
-        bytes += answer.responses[0].partitions[0].records.as_ref().unwrap().len();
+        let rows = answer.responses.iter().flat_map(|it| &it.partitions);
+        bytes += rows.map(|it| it.records.as_ref().unwrap().len()).sum::<usize>();
         throttle_ms += answer.throttle_time_ms;
         fetch.share_session_epoch += 1;
     }
     let took = began.elapsed();
     assert!(throttle_ms > 0 && took > Duration::from_secs(1), "{throttle_ms} ms in {took:?}");
+    cluster.finish()
+}
+
+#[test]
+fn a_reset_makes_a_share_group_if_it_has_the_configs_of_one_or_is_told_to() -> Result<()> {
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans --partitions 1")?;
+    set(&mut Connection::to(cluster.bootstrap())?, "share.delivery.count.limit", "3")?;
+    say(&cluster, "group reset jobs:odd --topic scans --to 0")?;
+    beat(&cluster, &joining("ann"))?;
+    say(&cluster, "group reset printers --share --topic scans --to 0")?;
+    beat(&cluster, &joining("ann").with_group_id(GroupId("printers".into())))?;
+    say(&cluster, "group reset billing --topic scans --to 0")?;
+    assert!(say(&cluster, "group reset billing --share --to 0").is_err());
+    cluster.finish()
+}
+
+#[test]
+fn dead_letters_are_held_to_the_quota_of_the_member_that_rejects() -> Result<()> {
+    const REJECT: i8 = 3;
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans --partitions 1")?;
+    say(
+        &cluster,
+        "topic create dlq.scans --partitions 1 --set errors.deadletterqueue.group.enable=true",
+    )?;
+    feed(&mut command(&cluster, "produce scans"), ("x".repeat(999) + "\n").repeat(1000))?;
+    say(&cluster, "quota set --for-user * producer_byte_rate=100")?;
+    let mut broker = Connection::to(cluster.bootstrap())?;
+    let topics = broker.call(&MetadataRequest::default().with_topics(None), 12)?.topics;
+    let scans =
+        topics.iter().find(|it| it.name == Some(TopicName("scans".into()))).unwrap().topic_id;
+    set(&mut broker, "share.auto.offset.reset", "earliest")?;
+    set(&mut broker, "errors.deadletterqueue.topic.name", "dlq.scans")?;
+    set(&mut broker, "errors.deadletterqueue.copy.record.enable", "true")?;
+    beat(&cluster, &joining("ann"))?;
+
+    let topic = share_fetch_request::FetchTopic::default().with_topic_id(scans);
+    let mut fetch =
+        ShareFetchRequest::default().with_group_id(Some(GROUP.into())).with_max_wait_ms(30_000);
+    (fetch.member_id, fetch.max_records) = (Some("ann".into()), 1000);
+    fetch.topics.push(topic.with_partitions(vec![Default::default()]));
+    let mut last = -1;
+    while last < 999 {
+        let answer = broker.call(&fetch, 2)?;
+        last = answer.responses[0].partitions[0].acquired_records.last().unwrap().last_offset;
+        fetch.share_session_epoch += 1;
+    }
+    let all = share_fetch_request::AcknowledgementBatch::default().with_last_offset(last);
+    fetch.topics[0].partitions[0]
+        .acknowledgement_batches
+        .push(all.with_acknowledge_types(vec![REJECT]));
+    broker.call(&fetch, 2)?;
+
+    let await_lag = |wanted: std::ops::Range<u64>| {
+        retry_for(PATIENCE, || {
+            let lag = ask(&cluster, "group list")?[0]["lag"].as_u64();
+            ensure!(lag.is_some_and(|it| wanted.contains(&it)), "{lag:?}");
+            Ok(())
+        })
+    };
+    await_lag(1..1000)?;
+    std::thread::sleep(Duration::from_secs(1));
+    await_lag(500..1000)?;
+    say(&cluster, "quota set --for-user * producer_byte_rate=100000000")?;
+    await_lag(0..1)?;
     cluster.finish()
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use hawser_broker::admission::Account;
-use hawser_broker::{ConnectionId, Event, Proof, RequestId, Turn, prefetch};
+use hawser_broker::{Chore, ConnectionId, Event, Proof, RequestId, Turn, prefetch};
 use hawser_model::Instant;
 use hawser_model::dynamic::{Dynamic, Values};
 use hawser_model::metadata::{Cluster, Quotas};
@@ -105,6 +105,14 @@ impl Outbox {
         });
     }
 
+    pub fn run_chore(&self, id: u64, chore: Chore) {
+        let clients = Arc::clone(&self.clients);
+        tokio::spawn(async move {
+            let result = clients.decoder.run_chore(chore).await;
+            clients.events.send(Event::ChoreDone { id, result });
+        });
+    }
+
     /// Closes each connection as soon as it is owed no response.
     pub fn close_all(&self) {
         self.clients.pipelines.read().values().for_each(|it| it.hang_up_when_empty());
@@ -192,8 +200,20 @@ impl Clients {
         let (now, mut times) = (std::time::Instant::now(), Vec::with_capacity(answers.len()));
         for ((id, mut response), pipeline) in answers.into_iter().zip(&pipelines) {
             encode_to_be_counted(&mut response, || pipeline.version_of(id.serial));
+            if let Response::ShareFetch(it) = &mut response
+                && it.record_bytes() > 0
+                && pipeline.presence.has_left()
+            {
+                it.withhold_records();
+            }
             let charged =
                 self.unread.hold(&mut response, pipeline.waiting_bytes(), pipeline.share());
+            if let Response::ShareFetch(it) = &mut response
+                && !it.withheld.is_empty()
+            {
+                let records = std::mem::take(&mut it.withheld);
+                self.events.send(Event::Withheld { holder: it.holder, records });
+            }
             let (bytes, held) = charged.unwrap_or_else(|OverBudget| {
                 self.metrics.client_connections_evicted.inc();
                 if self.shortages.allows() {

@@ -15,8 +15,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use hawser_broker::Intakes;
-use hawser_broker::admission::{Account, Turns};
+use hawser_broker::admission::{Account, Client, Turns};
+use hawser_broker::{Chore, ChoreResult, Intakes};
 use hawser_protocol::batch::{Allowance, FingerprintKey, Packer};
 use hawser_protocol::kafka::produce::{self, Checks};
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
@@ -51,6 +51,7 @@ type Queue = Mutex<Turns<Box<dyn FnOnce() + Send>>>;
 pub struct Decoder {
     ordinary: Pool,
     enormous: Pool,
+    chores: Pool,
     intakes: RwLock<Arc<Intakes>>,
     /// Spares most clusters a lock that all threads share.
     has_intakes: AtomicBool,
@@ -81,6 +82,7 @@ impl Decoder {
         Ok(Self {
             ordinary,
             enormous,
+            chores: Pool::new("chores", MAX_THREADS_FOR_ENORMOUS)?,
             intakes: RwLock::default(),
             has_intakes: AtomicBool::new(false),
             key: Arc::default(),
@@ -92,6 +94,12 @@ impl Decoder {
         let mut intakes = self.intakes.write();
         self.has_intakes.store(!topics.is_empty(), Ordering::Release);
         *intakes = Arc::new(topics);
+    }
+
+    /// Topics take turns, as clients do in the other pools.
+    pub async fn run_chore(&self, chore: Chore) -> ChoreResult {
+        let mut account = Account::of(Client(chore.topic.get() as u16));
+        self.chores.in_turn(0, &mut account, || chore.run()).await
     }
 
     /// Gives each batch its topic's codec, and compares its records with the topic's limits. The room

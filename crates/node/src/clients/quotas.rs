@@ -6,6 +6,11 @@
 //! not the client honours that, its connection is muted: the next request of that kind stays in the
 //! socket until the time has passed, so a throttled client holds none of the memory that others
 //! need. While no quota is set, none of this code runs for a request that is served.
+//!
+//! A share consumer's acknowledgements are never held up. It is heard at once, and gets no records until its time has
+//! passed.
+
+mod locks;
 
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZeroU64;
@@ -20,6 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use self::locks::Locks;
 use super::token_buckets::TokenBuckets;
 
 /// A client that has been quiet may use this much time's worth of its quota at once.
@@ -27,6 +33,8 @@ const BURST: Duration = Duration::from_secs(1);
 /// A new connection waits out its token bucket's debt, so that reconnecting gains little. But it
 /// has not been told a throttle time, so it must be served well before its request times out.
 const LONGEST_FIRST_WAIT: Duration = Duration::from_secs(5);
+/// A client that honours a throttle time puts its acknowledgements off by as much.
+const LONGEST_SHARE_THROTTLE: Duration = Duration::from_millis(100);
 
 /// The quotas and token buckets that all connections share.
 pub struct Limiter {
@@ -52,6 +60,7 @@ struct MeterState {
     client_id: Vec<u8>,
     /// In the order of [`QuotaKind::ALL`].
     applied_quotas: [Option<AppliedQuota>; 3],
+    locks: Locks,
 }
 
 /// One quota as it applies to one connection.
@@ -118,16 +127,15 @@ impl Meter<'_> {
         if state.as_deref().is_none_or(is_stale) {
             *state = Some(self.look_up(client_id, state.as_deref()));
         }
-        let MeterState { quotas, applied_quotas, .. } = state.as_deref()?;
+        let MeterState { quotas, applied_quotas, locks, .. } = state.as_deref()?;
         let bytes = match key {
             Some(ApiKey::Produce) => applied_quotas[QuotaKind::ProducedBytes as usize],
-            Some(ApiKey::Fetch | ApiKey::ShareFetch) => {
-                applied_quotas[QuotaKind::FetchedBytes as usize]
-            }
+            Some(ApiKey::Fetch) => applied_quotas[QuotaKind::FetchedBytes as usize],
             _ => None,
         };
-        let ends = [bytes, applied_quotas[QuotaKind::Requests as usize]]
-            .map(|applied_quota| Some(applied_quota?.muted_until));
+        let ends =
+            [bytes, applied_quotas[QuotaKind::Requests as usize].filter(|_| !locks.may_be_early())]
+                .map(|applied_quota| Some(applied_quota?.muted_until));
         let until = ends.into_iter().flatten().max().filter(|until| *until > Instant::now())?;
         let mut quotas = quotas.clone();
         Some(async move {
@@ -138,16 +146,43 @@ impl Meter<'_> {
         })
     }
 
-    pub fn charge_request(&self, request: &mut Request, frame_bytes: usize) {
-        self.spend(QuotaKind::Requests, 1);
-        if let RequestBody::Produce(_) = request.body {
-            self.spend(QuotaKind::ProducedBytes, frame_bytes);
-        } else if let Some(max_bytes) = request.body.max_bytes_mut()
-            && let Some(AppliedQuota { per_second, .. }) = self.spend(QuotaKind::FetchedBytes, 0)
-        {
+    /// Returns whether it is a ShareFetch that must go without records.
+    pub fn charge_request(&self, request: &mut Request, frame_bytes: usize) -> bool {
+        let wait_for = |kind| {
+            self.applied_quota(kind).map_or(Duration::ZERO, |it| it.muted_until - Instant::now())
+        };
+        let early_by = wait_for(QuotaKind::Requests);
+        self.count_request(&request.body, !early_by.is_zero());
+        let fetched = match &request.body {
+            RequestBody::Produce(_) => self.spend(QuotaKind::ProducedBytes, frame_bytes).and(None),
+            RequestBody::Fetch(_) => self.spend(QuotaKind::FetchedBytes, 0),
+            // It keeps its place: others' later debts do not put it off further.
+            RequestBody::ShareFetch(_) => self.applied_quota(QuotaKind::FetchedBytes),
+            _ => None,
+        };
+        if let Some((max_bytes, quota)) = request.body.max_bytes_mut().zip(fetched) {
             // Fetch one second's worth at a time, so that a consumer is slowed down and not
             // stopped for long.
-            *max_bytes = (*max_bytes).min(per_second.get().try_into().unwrap_or(i32::MAX));
+            *max_bytes = (*max_bytes).min(quota.per_second.get().try_into().unwrap_or(i32::MAX));
+        }
+        let RequestBody::ShareFetch(fetch) = &mut request.body else { return false };
+        let wait = early_by.max(wait_for(QuotaKind::FetchedBytes));
+        if !wait.is_zero() {
+            let wait_ms = wait.as_micros().div_ceil(1000).try_into().unwrap_or(i32::MAX);
+            (fetch.max_records, fetch.max_wait_ms) = (0, fetch.max_wait_ms.min(wait_ms));
+        }
+        !wait.is_zero()
+    }
+
+    /// A request that `is_early` counts too, but does not put its connection's turn off.
+    fn count_request(&self, request: &RequestBody, is_early: bool) {
+        let before = self.applied_quota(QuotaKind::Requests);
+        self.spend(QuotaKind::Requests, 1);
+        if let Some(state) = &mut *self.state.lock() {
+            state.locks.note_request(request, is_early);
+            if is_early {
+                state.applied_quotas[QuotaKind::Requests as usize] = before;
+            }
         }
     }
 
@@ -157,6 +192,10 @@ impl Meter<'_> {
     }
 
     pub fn charge_answer(&self, response: &mut Response) {
+        let longest = match response {
+            Response::ShareFetch(_) => LONGEST_SHARE_THROTTLE,
+            _ => Duration::MAX,
+        };
         let (applied_quota, throttle) = match response {
             Response::Produce(it) => {
                 (self.applied_quota(QuotaKind::ProducedBytes), &mut it.throttle)
@@ -165,7 +204,11 @@ impl Meter<'_> {
                 (self.spend(QuotaKind::FetchedBytes, it.record_bytes()), &mut it.throttle)
             }
             Response::ShareFetch(it) => {
-                (self.spend(QuotaKind::FetchedBytes, it.record_bytes()), &mut it.throttle)
+                self.state.lock().iter_mut().for_each(|state| state.locks.note_answer(it));
+                if let bytes @ 1.. = it.record_bytes() {
+                    self.spend(QuotaKind::FetchedBytes, bytes);
+                }
+                (self.applied_quota(QuotaKind::FetchedBytes), &mut it.throttle)
             }
             _ => return,
         };
@@ -174,7 +217,8 @@ impl Meter<'_> {
         *throttle = applied_quotas
             .map(|applied_quota| applied_quota.muted_until - Instant::now())
             .max()
-            .unwrap_or_default();
+            .unwrap_or_default()
+            .min(longest);
     }
 
     fn look_up(&self, client_id: &[u8], before: Option<&MeterState>) -> Box<MeterState> {
@@ -186,7 +230,8 @@ impl Meter<'_> {
             let old = before.and_then(|before| before.applied_quotas[measure as usize]);
             Some(old.filter(|old| old.bucket == new.bucket).unwrap_or(new))
         });
-        Box::new(MeterState { quotas, client_id: client_id.to_vec(), applied_quotas })
+        let locks = before.map(|it| it.locks).unwrap_or_default();
+        Box::new(MeterState { quotas, client_id: client_id.to_vec(), applied_quotas, locks })
     }
 
     fn applied_quota(&self, measure: QuotaKind) -> Option<AppliedQuota> {

@@ -2,6 +2,7 @@
 
 mod front_door;
 mod limits;
+mod share_fetches;
 mod shortcut;
 
 use std::collections::VecDeque;

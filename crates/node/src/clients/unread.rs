@@ -89,7 +89,11 @@ impl Unread {
             }
             Response::Encoded(body) => body.len(),
             Response::ShareFetch(fetch) => {
-                size_of_val(&fetch.partitions[..]) + fetch.record_bytes()
+                let rows = size_of_val(&fetch.partitions[..]);
+                if is_refused(rows + fetch.record_bytes()) {
+                    fetch.withhold_records();
+                }
+                rows + fetch.record_bytes()
             }
             Response::Produce(produce) => produce.memory_bytes(),
             _ => 0,

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use hawser_share::Acquired;
+pub use hawser_share::Acquired;
+use hawser_share::Holder;
 
 use super::codec::Encode;
 use super::fetch::write_batches;
@@ -25,6 +26,18 @@ pub struct Response {
     pub partitions: Vec<PartitionResult>,
     /// How long the client is to wait, for being over a quota.
     pub throttle: Duration,
+    /// Whose locks these are. It is not sent.
+    pub holder: Holder,
+    /// What [`Self::withhold_records`] has taken out. The broker must be told of it.
+    pub withheld: Vec<Withheld>,
+}
+
+/// Records of one partition that were acquired, and that their holder is not sent.
+#[derive(Clone, Debug)]
+pub struct Withheld {
+    pub topic: TopicRef,
+    pub index: i32,
+    pub acquired: Vec<Acquired>,
 }
 
 #[derive(Clone, Debug)]
@@ -41,6 +54,15 @@ pub struct PartitionResult {
 impl Response {
     pub fn record_bytes(&self) -> usize {
         self.partitions.iter().map(PartitionResult::size).sum()
+    }
+
+    /// The outcomes of its acknowledgements stay.
+    pub fn withhold_records(&mut self) {
+        for row in self.partitions.iter_mut().filter(|it| !it.acquired.is_empty()) {
+            let acquired = std::mem::take(&mut row.acquired);
+            self.withheld.push(Withheld { topic: row.topic.clone(), index: row.index, acquired });
+            row.batches = Vec::new();
+        }
     }
 
     /// Where each of the hinted leaders listens.

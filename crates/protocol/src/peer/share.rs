@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_model::metadata::Position;
 use hawser_model::{LeaderEpoch, Offset, PartitionId};
 use hawser_share::Snapshot;
 
@@ -64,6 +65,20 @@ pub struct Sync {
     pub version: Version,
     /// `None` asks for the state, and fences the earlier versions.
     pub update: Option<Update>,
+    /// `None` from a leader of level 6.
+    pub terms: Option<Terms>,
+}
+
+/// The group's configs by which a leader may have acted since its last confirmed sync, as far as a mistake in them
+/// could not be made good.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Terms {
+    /// The metadata that they are taken from.
+    pub as_of: Position,
+    /// `share.auto.offset.reset`, until a start is stored.
+    pub reset: Option<Arc<str>>,
+    pub read_committed: bool,
+    pub has_dead_letters: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -95,7 +110,7 @@ pub enum Verdict {
     Stored,
     /// Without a snapshot, the group starts as its `share.auto.offset.reset` says.
     Loaded(StateEpoch, Option<Snapshot>),
-    /// The state has been reset or deleted, or a later leader has it.
+    /// The state has been reset or deleted, a later leader has it, or the sender has gone by outdated [`Terms`].
     Fenced,
     /// There is no state: the group does not read this topic, or its coordinator is full.
     Absent,
@@ -115,7 +130,11 @@ hawser_format::schema! {
     }
     fixed Version { leader_epoch: LeaderEpoch, serial: u64 }
     fixed StateEpoch { coordinator_epoch: LeaderEpoch, serial: u64 }
-    struct Sync { 0 partition: PartitionId, 1 version: Version, 2 update: Option<Update> }
+    struct Sync {
+        0 partition: PartitionId, 1 version: Version, 2 update: Option<Update>,
+        130 terms: Option<Terms> [since 7, ignorable],
+    }
+    struct Terms { 0 as_of: Position, 1 reset: Option<Arc<str>>, 2 read_committed: bool, 3 has_dead_letters: bool }
     struct Update { 0 epoch: StateEpoch, 1 snapshot: Snapshot, 2 activity: Activity }
     struct Activity { 0 in_flight: u64, 1 obstacle: Option<Arc<str>> }
     struct Synced { 0 partition: PartitionId, 1 version: Version, 2 verdict: Verdict }

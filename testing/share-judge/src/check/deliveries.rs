@@ -31,8 +31,16 @@ pub fn check(life: &Life, report: &mut Report) {
             }
         }
         for word in record.words.iter().filter(|it| it.is_confirmed) {
+            // A holder whose acknowledgement was left open may repeat it.
+            let is_repeated = |it: &Word| {
+                (it.member, it.kind, it.is_confirmed) == (word.member, word.kind, false)
+                    && it.kind != Kind::Renew
+                    && !word.span.precedes(it.span)
+                    && life.may_hold(offset, it.member, it.span)
+            };
             // Below the group's start, anything succeeds and does nothing.
             if !life.may_hold(offset, word.member, word.span)
+                && !record.words.iter().any(is_repeated)
                 && life.finished_from(offset) > word.span.until
             {
                 report(

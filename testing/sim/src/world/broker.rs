@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hawser_broker::admission::Admission;
-use hawser_broker::{Broker, Caller, Effect};
+use hawser_broker::{Broker, Caller, Effect, Event};
 use hawser_model::{Instant, NodeId, Nonce, Now};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::FromBroker;
@@ -11,6 +11,7 @@ use tracing::info;
 
 use super::process::BrokerRole;
 use super::{Bay, Count, Sim};
+use crate::agenda::{micros, millis};
 
 impl Sim {
     pub(super) fn start_broker(&mut self, id: NodeId) {
@@ -74,6 +75,14 @@ impl Sim {
             }
             Effect::Disk { slot, command } => self.submit(node, slot, command),
             Effect::Tier { id, command } => self.submit_to_tier(node, id, command),
+            Effect::Chore { id, chore } => {
+                let (life, took) = (self.life_of(node), self.dice.time(micros(50)..millis(5)));
+                self.after(took, move |sim| {
+                    sim.run_in_process(node, life, move |sim| {
+                        sim.tell_broker(node, Event::ChoreDone { id, result: chore.run() })
+                    })
+                })
+            }
             Effect::Intakes(topics) => assert!(topics.is_empty(), "no simulated topic has one"),
             Effect::Limit(_) => unreachable!("no simulated client sets a quota"),
             Effect::Age { .. } => unreachable!("nobody watches the lag"),

@@ -20,7 +20,7 @@ pub enum Count {
     WireAllocations,
 }
 
-/// Runs some work, and returns how often it allocated.
+/// Runs some work, and returns how often, or how much, it allocated.
 type AllocationCounter = fn(&mut dyn FnMut()) -> u64;
 
 /// Its clones share its counts.
@@ -30,6 +30,7 @@ pub struct Meter(Arc<State>);
 #[derive(Default)]
 struct State {
     counts: [AtomicU64; Count::ALL.len()],
+    largest_step: AtomicU64,
     allocation_counter: OnceLock<AllocationCounter>,
 }
 
@@ -55,6 +56,11 @@ impl Meter {
         self.0.counts[count as usize].swap(0, Relaxed)
     }
 
+    /// The most that one step of a broker has allocated since the last call.
+    pub fn take_largest_step(&self) -> u64 {
+        self.0.largest_step.swap(0, Relaxed)
+    }
+
     pub(super) fn add(&self, count: Count, more: u64) {
         self.0.counts[count as usize].fetch_add(more, Relaxed);
     }
@@ -62,7 +68,11 @@ impl Meter {
     pub(super) fn allocations<T>(&self, count: Count, work: impl FnOnce() -> T) -> T {
         let Some(counter) = self.0.allocation_counter.get() else { return work() };
         let (mut work, mut result) = (Some(work), None);
-        self.add(count, counter(&mut || result = work.take().map(|work| work())));
+        let allocated = counter(&mut || result = work.take().map(|work| work()));
+        self.add(count, allocated);
+        if count == Count::BrokerAllocations {
+            self.0.largest_step.fetch_max(allocated, Relaxed);
+        }
         result.expect("a counter runs the work once")
     }
 }

@@ -1,11 +1,13 @@
 //! Share groups: no finished record comes back and no unfinished one is passed over, whatever becomes of leaders,
 //! coordinators and logs.
 
+mod attempts;
 mod failures;
 mod late;
 pub mod letters;
 mod logs;
 mod sessions;
+mod stale;
 
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Batch;

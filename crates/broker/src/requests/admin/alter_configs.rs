@@ -180,7 +180,7 @@ fn change_for(view: &View, rights: &Rights, resource_edit: ResourceEdit) -> Chec
         GROUP if !name.is_empty() => {
             let (group, throttles) = (Some(name.to_string()), Vec::new());
             let change = SettingsChange { group, replace_all, edits: edits?, throttles };
-            check_group_change(view, &change).map(|()| Change::Settings(change))
+            check_group_change(view, rights, &change).map(|()| Change::Settings(change))
         }
         _ => Err(unknown_resource()),
     }

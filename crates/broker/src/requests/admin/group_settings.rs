@@ -1,5 +1,6 @@
 //! A group's configs, which stand in for the coordinator's settings.
 
+use hawser_access::{Operation, Resource, Rights};
 use hawser_model::dynamic::{Field, HEARTBEAT_INTERVAL, SESSION_TIMEOUT, Values};
 use hawser_model::share;
 use hawser_protocol::kafka::ErrorCode;
@@ -26,13 +27,23 @@ pub fn in_force(view: &View, group: &str) -> Vec<(&'static str, String)> {
 }
 
 /// Refuses a value that is out of this broker's bounds, and a change after which a group's members
-/// would expire between their heartbeats.
-pub fn check_group_change(view: &View, change: &SettingsChange) -> Result<(), Rejection> {
+/// would expire between their heartbeats. Brokers write dead letters in their own name, so whoever names
+/// their topic must have the right to write there.
+pub fn check_group_change(
+    view: &View,
+    rights: &Rights,
+    change: &SettingsChange,
+) -> Result<(), Rejection> {
     let Some(group) = &change.group else { return Ok(()) };
     let configs = change.applied_to(view.cluster.configs().of(Some(group)))?;
     for (name, edit) in &change.edits {
         check_share_config(view, name, edit, &configs)
             .map_err(|why| Rejection::new(ErrorCode::InvalidConfig, why))?;
+        if let Some(topic) =
+            configs.get(name).filter(|it| name == share::DEAD_LETTER_TOPIC && !it.is_empty())
+        {
+            rights.demand(Operation::Write, Resource::Topic(topic))?;
+        }
     }
     let settings = &view.config.settings.coordinator;
     let (interval, timeout) =

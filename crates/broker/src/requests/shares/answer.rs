@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! If a queue cannot be stored, its records are taken back at no cost in attempts. Its acknowledgements get an
-//! error that leaves open whether they took effect.
+//! If a queue cannot be stored, or the connection closes meanwhile, the records are taken back at no cost in attempts.
+//! Acknowledgements that cannot be stored get an error that leaves open whether they took effect.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,11 +13,11 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::share_fetch::{self, Failure, PartitionResult};
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
-use hawser_share::Holder;
+use hawser_share::{Acknowledgements, Holder};
 
-use super::Shares;
 use super::call::{Call, Key, Wish};
 use super::queue::Taken;
+use super::{Shares, Unsent};
 use crate::config::ListenerId;
 use crate::event::{Effect, RequestId};
 use crate::outbox::Outbox;
@@ -32,7 +32,6 @@ pub struct Answer {
     pub id: RequestId,
     listener: ListenerId,
     is_fetch: bool,
-    holder: Holder,
     response: share_fetch::Response,
     rows: BTreeMap<Key, Row>,
     /// The row of each wait.
@@ -45,25 +44,24 @@ struct Row {
     result: PartitionResult,
     /// The queue that must be stored first.
     queue: Option<QueueId>,
-    has_acknowledged: bool,
+    acknowledged: Option<Acknowledgements>,
 }
 
 impl Answer {
     pub(super) fn new(call: &Call) -> Self {
         let (response, rows, waits, pause) = Default::default();
         let &Call { id, listener, is_fetch, .. } = call;
-        let mut answer =
-            Self { id, listener, is_fetch, holder: Holder(0), response, rows, waits, pause };
+        let mut answer = Self { id, listener, is_fetch, response, rows, waits, pause };
         call.partitions.iter().filter(|_| !is_fetch).for_each(|it| _ = answer.row(it.0));
         answer
     }
 
     pub(super) fn begin_for(&mut self, holder: Holder, lock: Duration) {
-        (self.holder, self.response.lock) = (holder, lock);
+        (self.response.holder, self.response.lock) = (holder, lock);
     }
 
     pub(super) fn holder(&self) -> Holder {
-        self.holder
+        self.response.holder
     }
 
     /// A client that is refused a session asks again at once. So that refusal takes as long as an empty fetch.
@@ -81,7 +79,7 @@ impl Answer {
     fn row(&mut self, key: Key) -> &mut Row {
         self.rows.entry(key).or_insert_with(|| {
             let result = PartitionResult::new(TopicRef::Id(key.0), key.1);
-            Row { result, queue: None, has_acknowledged: false }
+            Row { result, queue: None, acknowledged: None }
         })
     }
 
@@ -89,12 +87,18 @@ impl Answer {
         &mut self,
         view: &View,
         key: Key,
-        result: Result<QueueId, Failure>,
+        result: Result<(QueueId, Acknowledgements), Failure>,
     ) {
         let (listener, row) = (self.listener, self.row(key));
-        (row.queue, row.has_acknowledged) = (result.ok(), result.is_ok());
-        row.result.acknowledge_error = result.err();
-        result.err().into_iter().for_each(|it| row.hint(view, it.0, listener));
+        match result {
+            Ok((queue, acknowledged)) => {
+                (row.queue, row.acknowledged) = (Some(queue), Some(acknowledged))
+            }
+            Err(failure) => {
+                row.result.acknowledge_error = Some(failure);
+                row.hint(view, failure.0, listener);
+            }
+        }
     }
 
     pub(super) fn note_refusal(&mut self, view: &View, key: Key, code: ErrorCode) {
@@ -118,14 +122,20 @@ impl Answer {
         if !self.pause.is_zero() {
             cx.sleep(0, self.pause);
         }
+        let mut records = BTreeMap::new();
         for (&key, row) in &self.rows {
             if let Some(queue) = row.queue {
+                let acquired = &row.result.acquired;
+                records.extend((!acquired.is_empty()).then(|| (queue, acquired.clone())));
                 let waiter = cx.begin_wait(self.waits.len());
                 self.waits.push(key);
                 shares.queues.await_storing(cx, queue, waiter);
             }
         }
-        self.complete(cx)
+        if !records.is_empty() {
+            shares.unsent.insert(self.id, Unsent { holder: self.holder(), records });
+        }
+        self.complete(cx, shares)
     }
 
     pub fn resume(
@@ -136,22 +146,34 @@ impl Answer {
         outcome: Outcome,
     ) -> Progress<Self> {
         if let Outcome::Released(Err(code)) = outcome {
-            let row = self.rows.get_mut(&self.waits[place]).expect("a row stays");
+            let (key, holder) = (self.waits[place], self.holder());
+            let row = self.rows.get_mut(&key).expect("a row stays");
             let (queue, result) = (row.queue.expect("it has waited for one"), &mut row.result);
-            shares.queues.undo(cx, queue, self.holder, &std::mem::take(&mut result.acquired));
-            result.batches.clear();
-            if row.has_acknowledged {
+            (result.batches, result.acquired) = Default::default();
+            let unsent = shares.unsent.get_mut(&self.id).map(|it| &mut it.records);
+            if let Some(acquired) = unsent.and_then(|it| it.remove(&queue)) {
+                shares.queues.undo(cx, queue, holder, &acquired);
+            }
+            if let Some(acknowledged) = row.acknowledged.take() {
+                if shares.sessions.find(holder).is_some() {
+                    shares.sessions.get(holder).note_unconfirmed(key, queue, acknowledged);
+                }
                 let why = "the group's coordinator has not confirmed it, and it may or may not take effect";
                 result.acknowledge_error = Some((code, Some(why)));
             }
             result.error = Some(code).filter(|it| *it != ErrorCode::RequestTimedOut);
             row.hint(cx.view, code, self.listener);
         }
-        self.complete(cx)
+        self.complete(cx, shares)
     }
 
-    fn complete(self, cx: &Context) -> Progress<Self> {
-        cx.complete(self, |it| {
+    fn complete(self, cx: &Context, shares: &mut Shares) -> Progress<Self> {
+        cx.complete(self, |mut it| {
+            if shares.unsent.remove(&it.id).is_none() {
+                for Row { result, .. } in it.rows.values_mut() {
+                    (result.batches, result.acquired) = Default::default();
+                }
+            }
             let bytes = it.rows.values().map(|row| row.result.size()).sum();
             cx.replicas().served.note_response(Locality::Unknown, bytes);
             it.into_response()

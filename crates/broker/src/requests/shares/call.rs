@@ -1,17 +1,19 @@
 //! A ShareFetch or a ShareAcknowledge, in the one form in which both are served.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_coordinator::Name;
 use hawser_protocol::kafka::messages::{ShareAcknowledgeRequest, ShareFetchRequest};
 use hawser_protocol::kafka::share_fetch::Failure;
-use hawser_protocol::kafka::{self, ErrorCode};
+use hawser_protocol::kafka::{self, ErrorCode, Header};
 use hawser_share::{Acknowledgements, Refusal};
 use uuid::Uuid;
 
 use crate::config::ListenerId;
 use crate::event::RequestId;
+use crate::requests::connections::{Connection, Payer};
 use crate::requests::fetch::{LONGEST_WAIT, MOST_BYTES, bytes};
 
 pub const OPENING_EPOCH: i32 = 0;
@@ -26,6 +28,7 @@ pub type Key = (Uuid, i32);
 pub struct Call {
     pub id: RequestId,
     pub listener: ListenerId,
+    pub client: Client,
     pub is_fetch: bool,
     pub group: Name,
     pub member: Name,
@@ -36,6 +39,14 @@ pub struct Call {
     /// `None` unless it asks for records.
     pub wish: Option<Wish>,
     flaw: Option<&'static str>,
+}
+
+/// Who is charged for a member's session, its reads and its dead letters.
+#[derive(Clone)]
+pub struct Client {
+    pub payer: Payer,
+    pub user: Arc<str>,
+    pub id: Arc<str>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +60,7 @@ pub struct Wish {
 
 /// The two requests have these fields in common, in types of their own.
 macro_rules! call_of {
-    ($request:ident, $id:ident, $listener:ident) => {{
+    ($request:ident, $id:ident, $sender:ident, $header:ident) => {{
         let mut batches = BTreeMap::<Key, Vec<_>>::new();
         for topic in &$request.topics {
             for row in &topic.partitions {
@@ -64,7 +75,12 @@ macro_rules! call_of {
         };
         Call {
             id: $id,
-            listener: $listener,
+            listener: $sender.listener,
+            client: Client {
+                payer: $sender.payer(),
+                user: $sender.user.name.clone(),
+                id: $header.client_id.as_deref().unwrap_or("").into(),
+            },
             is_fetch: false,
             group: $request.group_id.as_ref().map_or("", |it| it.as_str()).into(),
             member: $request.member_id.as_deref().unwrap_or("").into(),
@@ -80,14 +96,18 @@ macro_rules! call_of {
 impl Call {
     pub fn acknowledge(
         id: RequestId,
-        listener: ListenerId,
+        (sender, header): (&Connection, &Header),
         request: &ShareAcknowledgeRequest,
     ) -> Self {
-        call_of!(request, id, listener)
+        call_of!(request, id, sender, header)
     }
 
-    pub fn fetch(id: RequestId, listener: ListenerId, request: &ShareFetchRequest) -> Self {
-        let call = call_of!(request, id, listener);
+    pub fn fetch(
+        id: RequestId,
+        (sender, header): (&Connection, &Header),
+        request: &ShareFetchRequest,
+    ) -> Self {
+        let call = call_of!(request, id, sender, header);
         let &ShareFetchRequest { max_wait_ms, min_bytes, max_bytes, max_records, .. } = request;
         let flaw = if call.epoch == OPENING_EPOCH && call.partitions.iter().any(|it| it.1.is_some())
         {

@@ -6,35 +6,42 @@
 //! none is lost, and none is written for a record that may yet be accepted. A failure can double one. While
 //! letters cannot be written they wait, and hold the queue's span back.
 
+mod composing;
+mod office;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_coordinator::Name;
 use hawser_model::dynamic::share::ShareConfig;
-use hawser_model::metadata::Topic;
-use hawser_model::{Instant, Offset, PartitionId};
-use hawser_protocol::batch::{Batch, Builder, RecordHeader, Records, Submitted, up_to_bytes};
+use hawser_model::{Instant, NodeId, Offset, PartitionId, TopicId};
+use hawser_protocol::batch::{Batch, Compression, Submitted, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::control::AskId;
 use hawser_protocol::peer::share::Request;
-use hawser_share::{Cause, Delivery};
+use hawser_share::Delivery;
 use hawser_storage::Priority;
 
+use super::call::Client;
 use super::home::Home;
+use crate::chore::Chore;
 use crate::disks::Query;
 use crate::requests::context::Context;
 use crate::waiter::{Outcome, QueueTask};
+use composing::{BATCH_BYTES, Draft, MOST_LETTERS};
+pub use office::Office;
 
-/// The most that is read for one batch of letters, and that such a batch holds, unless one record is larger.
-const BATCH_BYTES: usize = 256 << 10;
-/// No further batch is decompressed for one batch of letters, once those before have come to this.
-const PLAIN_BYTES: usize = 4 << 20;
-/// A batch's header, and the most that a record takes beyond its fields.
-const FRAMING_BYTES: usize = 160;
 /// Longer than their leader waits for their commit, so that only a lost message doubles letters.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Compressed letters wait for a chore of their leader's too.
+const COMPRESSED_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// Each try at a record that is too large may decompress and compress it.
-const OVERSIZE_PAUSE: Duration = Duration::from_secs(5);
+/// The pause after a refusal doubles up to this, since each try composes the letters again.
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// A letter that does not fit its topic is composed again this seldom, in case its record has been deleted.
+const MISFIT_PAUSE: Duration = Duration::from_secs(60);
+/// A read returns at least one batch. So it counts as its topic's largest, up to this size.
+const MOST_RESERVED_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Post {
@@ -43,16 +50,42 @@ pub struct Post {
     /// How many will be, once the sync with this serial number is answered.
     storing: Option<(u64, u64)>,
     stage: Stage,
+    /// What the letters under way are made for, and the memory that is reserved for them.
+    under_way: Option<(Fit, usize)>,
+    /// The oldest letter does not fit this, for that reason. It is not composed again before that time.
+    misfit: Option<(Fit, &'static str, Instant)>,
+    /// How often in a row their leader has refused the letters.
+    refusals: u32,
     pub obstacle: Option<Arc<str>>,
+}
+
+/// All that decides whether a topic takes a letter.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Fit {
+    partition: PartitionId,
+    most_bytes: usize,
+    needs_keys: bool,
+    copies: bool,
+}
+
+/// Whose letters they are.
+#[derive(Clone, Copy)]
+pub struct Sender<'a> {
+    pub home: Home,
+    pub group: &'a Name,
+    pub client: Option<&'a Client>,
 }
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Idle,
-    Reading,
+    /// A read or a chore is under way.
+    Busy,
     /// All the batches from the oldest letter's record up to this offset.
     Read(Vec<Batch>, Offset),
+    /// `None` if the oldest letter is too large.
+    Composed(Option<Box<Submitted>>),
     Sent {
         serial: u64,
         count: u64,
@@ -77,60 +110,75 @@ impl Post {
         self.storing.is_none() && delivery.waiting_letters() > self.stored
     }
 
-    /// Reads or sends the next letters, if it is time to. They are sent under `serial`.
+    /// The topic for which it holds memory, and how much.
+    pub fn reserved(&self) -> Option<(&TopicId, usize)> {
+        let is_at_rest = matches!(self.stage, Stage::Idle | Stage::Paused(_));
+        self.under_way.as_ref().filter(|_| !is_at_rest).map(|it| (&it.0.partition.topic, it.1))
+    }
+
+    /// Reads, composes or sends the next letters, if it is time to. They are sent under `serial`.
     pub fn advance(
         &mut self,
-        cx: &mut Context,
-        (home, group): (Home, &str),
+        (cx, office): (&mut Context, &mut Office),
+        sender: Sender,
         (config, delivery): (&ShareConfig, &mut Delivery),
         serial: u64,
     ) {
-        let now = cx.view.now();
-        if self.stored == 0
-            || matches!(self.stage, Stage::Reading)
-            || self.next_review() > Some(now)
-        {
+        let (now, Sender { home, group, client }) = (cx.view.now(), sender);
+        if self.stored == 0 || matches!(self.stage, Stage::Busy) || self.next_review() > Some(now) {
             return;
         }
         let stage = std::mem::replace(&mut self.stage, Stage::Paused(now + RETRY_PAUSE));
         let Some(name) = &config.dead_letter_topic else {
             tracing::warn!(
-                group,
+                group = &**group,
                 "dropping {} dead letters, since the group now has no topic for them",
                 self.stored
             );
             self.forget(delivery, self.stored);
             return;
         };
-        let topic = match cx.view.cluster.topic_named(name) {
-            _ if !name.starts_with("dlq.") => Err("its name must begin with `dlq.`"),
-            None => Err("it does not exist"),
-            Some(it) if !it.settings.takes_dead_letters() => {
-                Err("it lacks errors.deadletterqueue.group.enable=true")
+        let (fit, leader) = match destination(cx, home, name, config.copies_dead_letters) {
+            Ok(found) => found,
+            Err(why) => return self.hinder(group, name, why),
+        };
+        if let Some((_, why, _)) = self.misfit.filter(|it| it.0 == fit && now < it.2) {
+            return self.hinder(group, name, why);
+        }
+        let is_current = self.under_way.is_some_and(|it| it.0 == fit);
+        match stage {
+            Stage::Read(batches, end) if is_current => {
+                self.compose(cx, (sender, fit), delivery, (batches, end))
             }
-            Some(it) => Ok(it),
-        };
-        let destination = topic.and_then(|topic| {
-            let index = home.partition.index % topic.partitions.len() as u32;
-            let partition = PartitionId { topic: topic.id, index };
-            Ok((
-                topic,
-                partition,
-                cx.view.leader_of(partition).ok_or("its partition has no leader")?,
-            ))
-        });
-        let Ok((topic, partition, leader)) =
-            destination.inspect_err(|why| self.hinder(group, name, why))
-        else {
-            return;
-        };
-        let Some((named, leading)) = home.find(cx) else { return };
+            Stage::Composed(letters) if is_current => {
+                let why = match letters {
+                    None => "a record is larger than its max.message.bytes",
+                    Some(it) if fit.needs_keys && !it.keyless.is_empty() => {
+                        "it is compacted, and a letter has no key"
+                    }
+                    Some(letters) => {
+                        office.charge(cx.view, client, letters.size());
+                        return self.send(cx, (leader, fit.partition), &letters, serial);
+                    }
+                };
+                self.misfit = Some((fit, why, now + MISFIT_PAUSE));
+                self.hinder(group, name, why);
+            }
+            _ if office.is_in_debt(cx.view, client) => {}
+            _ if !office.pool.admits(office.pool.held_by(&fit.partition.topic)) => {}
+            _ => self.begin(cx, (sender, fit), delivery),
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context, (sender, fit): (Sender, Fit), delivery: &Delivery) {
+        let Some((named, leading)) = sender.home.find(cx) else { return };
+        let largest = if fit.copies { named.topic.settings.max_batch_bytes as usize } else { 0 };
+        self.under_way = Some((fit, largest.clamp(BATCH_BYTES, MOST_RESERVED_BYTES)));
         let (first, ..) = delivery.letters().next().expect("some are stored");
         let wanted = first.max(leading.log.earliest())
             ..delivery.end().min(leading.log.committed()).max(first + 1);
-        let (batches, end) = match stage {
-            _ if !config.copies_dead_letters => (Vec::new(), Offset::MAX),
-            Stage::Read(batches, end) => (batches, end),
+        let found = match () {
+            _ if !fit.copies => (Vec::new(), Offset::MAX),
             _ if wanted.start > first => (Vec::new(), wanted.start),
             _ if wanted.end > leading.log.committed() => return,
             _ => match leading.log.in_memory(wanted.clone()).map(|it| up_to_bytes(it, BATCH_BYTES))
@@ -144,37 +192,76 @@ impl Post {
                         max_bytes: BATCH_BYTES as u32,
                         priority: Priority::Client,
                     };
-                    cx.read_for(home.task(QueueTask::Copy), home.replica_id, wanted, query);
-                    self.stage = Stage::Reading;
+                    cx.read_for(
+                        sender.home.task(QueueTask::Letters),
+                        sender.home.replica_id,
+                        wanted,
+                        query,
+                    );
+                    self.stage = Stage::Busy;
                     return;
                 }
             },
         };
-        let letters = delivery.letters().take(self.stored as usize);
-        let letters =
-            letters.take_while(|it| !config.copies_dead_letters || (first..end).contains(&it.0));
-        let origin = [named.topic.name.as_str(), &home.partition.index.to_string(), group];
-        let builder = compose(cx, topic, origin, letters, &batches);
-        let (count, mut batch) = (builder.count().into(), Vec::new());
-        let original = batches.iter().find(|it| (it.header.base..it.header.end()).contains(&first));
-        let Some(letters) = pack(builder, original, topic.settings.max_batch_bytes as usize) else {
-            self.stage = Stage::Paused(now + OVERSIZE_PAUSE);
-            return self.hinder(group, name, "a record is larger than its max.message.bytes");
-        };
-        letters.write(&mut batch);
-        let id = AskId { boot: cx.view.config.boot, serial };
-        cx.out().send(leader, Request::Letters { id, partition, batch: batch.into() }.into());
-        self.stage = Stage::Sent { serial, count, until: now + ANSWER_TIMEOUT };
+        self.compose(cx, (sender, fit), delivery, found);
     }
 
-    pub fn take_read(&mut self, now: Instant, outcome: Outcome) {
-        let chunk = match outcome {
-            Outcome::Read(chunk) => Some(chunk),
-            _ => None,
+    fn compose(
+        &mut self,
+        cx: &mut Context,
+        (Sender { home, group, .. }, fit): (Sender, Fit),
+        delivery: &Delivery,
+        (batches, end): (Vec<Batch>, Offset),
+    ) {
+        let Some((named, _)) = home.find(cx) else { return };
+        let (first, ..) = delivery.letters().next().expect("some are stored");
+        let letters = delivery.letters().take(MOST_LETTERS.min(self.stored as usize));
+        let draft = Draft {
+            origin: [
+                named.topic.name.as_str().into(),
+                home.partition.index.to_string().into(),
+                group.clone(),
+            ],
+            letters: letters.take_while(|it| !fit.copies || (first..end).contains(&it.0)).collect(),
+            batches,
+            time: cx.view.clock.cluster_now().wall,
+            most_bytes: fit.most_bytes,
         };
-        self.stage = match chunk.filter(|it| !it.range.is_empty()) {
-            Some(chunk) => Stage::Read(chunk.batches, chunk.range.end),
-            None => Stage::Paused(now + RETRY_PAUSE),
+        // The records are the source topic's, and the turns of the letters' topic are for the checks of its leader.
+        let chore =
+            Chore::new(home.partition.topic, || Outcome::Composed(draft.finish().map(Box::new)));
+        cx.out().begin_chore(chore, home.task(QueueTask::Letters));
+        self.stage = Stage::Busy;
+    }
+
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        (leader, partition): (NodeId, PartitionId),
+        letters: &Submitted,
+        serial: u64,
+    ) {
+        let (id, mut batch) = (AskId { boot: cx.view.config.boot, serial }, Vec::new());
+        letters.write(&mut batch);
+        cx.out().send(leader, Request::Letters { id, partition, batch: batch.into() }.into());
+        let timeout = match letters.compression() {
+            Compression::None => ANSWER_TIMEOUT,
+            _ => COMPRESSED_ANSWER_TIMEOUT,
+        };
+        self.stage = Stage::Sent {
+            serial,
+            count: letters.contents.span.into(),
+            until: cx.view.now() + timeout,
+        };
+    }
+
+    pub fn resume(&mut self, now: Instant, outcome: Outcome) {
+        self.stage = match outcome {
+            Outcome::Read(chunk) if !chunk.range.is_empty() => {
+                Stage::Read(chunk.batches, chunk.range.end)
+            }
+            Outcome::Composed(letters) => Stage::Composed(letters),
+            _ => Stage::Paused(now + RETRY_PAUSE),
         };
     }
 
@@ -184,16 +271,14 @@ impl Post {
     }
 
     pub fn take_receipt(&mut self, cx: &Context, group: &str, delivery: &mut Delivery, code: i16) {
-        let pause = Stage::Paused(cx.view.now() + RETRY_PAUSE);
+        let pause = RETRY_PAUSE.saturating_mul(2_u32.saturating_pow(self.refusals));
+        let pause = Stage::Paused(cx.view.now() + pause.min(LONGEST_PAUSE));
         let Stage::Sent { count, .. } = std::mem::replace(&mut self.stage, pause) else { return };
         let Some(error) = ErrorCode::try_from_code(code) else {
             return self.forget(delivery, count);
         };
-        let why = match error {
-            ErrorCode::InvalidRecord => "it is compacted, and a letter has no key".into(),
-            ErrorCode::PolicyViolation => "it is a mirror's copy".into(),
-            error => format!("its leader answers {error}"),
-        };
+        self.refusals = self.refusals.saturating_add(1);
+        let why = format!("its leader answers {error}");
         self.hinder(
             group,
             &cx.view.share_config(group).dead_letter_topic.unwrap_or_default(),
@@ -205,6 +290,7 @@ impl Post {
         delivery.forget_letters(count);
         self.storing.iter_mut().for_each(|it| it.1 -= count);
         (self.stored, self.stage, self.obstacle) = (self.stored - count, Stage::Idle, None);
+        (self.misfit, self.refusals) = (None, 0);
     }
 
     fn hinder(&mut self, group: &str, topic: &str, why: &str) {
@@ -223,61 +309,26 @@ impl Post {
     }
 }
 
-/// A letter may exceed the limit if the batch with its record does not. Otherwise its headers could keep the copy of
-/// a record out of a topic that is like the record's own.
-fn pack(builder: Builder, original: Option<&Batch>, most_bytes: usize) -> Option<Submitted> {
-    let is_large = builder.bytes() + FRAMING_BYTES > most_bytes;
-    let Some(original) = original.filter(|_| is_large) else { return Some(builder.finish()) };
-    let letter = builder.compression(original.compression().ok()?).finish();
-    (letter.size().min(original.size()) <= most_bytes).then_some(letter)
-}
-
-/// As many of the letters as fit a batch, and at least one. A record that is not among the `batches` is not copied.
-fn compose(
+/// Where a queue's letters go, or why they can go nowhere.
+fn destination(
     cx: &Context,
-    destination: &Topic,
-    [topic, partition, group]: [&str; 3],
-    letters: impl Iterator<Item = (Offset, u16, Cause)>,
-    batches: &[Batch],
-) -> Builder {
-    let most_bytes = BATCH_BYTES.min(destination.settings.max_batch_bytes as usize);
-    let (mut builder, mut letters, mut plain_bytes) = (Builder::new(), letters.peekable(), 0);
-    let batch_of = |offset| {
-        let place = batches.partition_point(|it| it.header.end() <= offset);
-        Some(place).filter(|&it| batches.get(it).is_some_and(|it| it.header.base <= offset))
-    };
-    while let Some(place) =
-        letters.peek().map(|it| batch_of(it.0)).filter(|_| plain_bytes < PLAIN_BYTES)
-    {
-        let records = place.and_then(|it| batches[it].records().ok());
-        let records = Vec::from_iter(records.iter().flat_map(Records::iter));
-        plain_bytes += records.iter().map(|it| it.encoded.len()).sum::<usize>();
-        while let Some((offset, count, cause)) = letters.next_if(|it| batch_of(it.0) == place) {
-            let record =
-                records.binary_search_by_key(&offset, |it| it.offset).ok().map(|it| records[it]);
-            let (offset, count) = (offset.to_string(), count.to_string());
-            let message = match cause {
-                Cause::Rejected => "The record was rejected by a consumer.",
-                Cause::OutOfAttempts => "The record has reached the delivery count limit.",
-            };
-            let own = [
-                ("__dlq.errors.topic", topic),
-                ("__dlq.errors.partition", partition),
-                ("__dlq.errors.offset", &offset),
-                ("__dlq.errors.group", group),
-                ("__dlq.errors.delivery.count", &count),
-                ("__dlq.errors.message", message),
-            ];
-            let bytes = own.iter().map(|it| it.0.len() + it.1.len()).sum::<usize>()
-                + record.map_or(0, |it| it.encoded.len());
-            if builder.count() > 0 && builder.bytes() + bytes + FRAMING_BYTES > most_bytes {
-                return builder;
-            }
-            let mut headers: Vec<RecordHeader> = record.map(|it| it.headers()).unwrap_or_default();
-            headers.extend(own.map(|(name, value)| (name.as_bytes(), Some(value.as_bytes()))));
-            let (key, value) = record.map_or((None, None), |it| (it.key, it.value));
-            builder.push_with_headers(cx.view.clock.cluster_now().wall, key, value, &headers);
+    home: Home,
+    name: &str,
+    copies: bool,
+) -> Result<(Fit, NodeId), &'static str> {
+    let topic = match cx.view.cluster.topic_named(name) {
+        _ if !name.starts_with("dlq.") => Err("its name must begin with `dlq.`"),
+        None => Err("it does not exist"),
+        Some(it) if !it.settings.takes_dead_letters() => {
+            Err("it lacks errors.deadletterqueue.group.enable=true")
         }
-    }
-    builder
+        Some(it) if it.mirrored().is_some() => Err("it is a mirror's copy"),
+        Some(it) => Ok(it),
+    }?;
+    let index = home.partition.index % topic.partitions.len() as u32;
+    let partition = PartitionId { topic: topic.id, index };
+    let (most_bytes, needs_keys) =
+        (topic.settings.max_batch_bytes as usize, topic.settings.cleanup.compact);
+    let leader = cx.view.leader_of(partition).ok_or("its partition has no leader")?;
+    Ok((Fit { partition, most_bytes, needs_keys, copies }, leader))
 }

@@ -21,10 +21,14 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// After this much silence no records are acquired, since their locks would run before they could be sent.
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+/// A queue that is in use syncs at least this often. So it learns of a reset or a deletion, and a new coordinator
+/// learns of its records in flight.
+const LONGEST_REST: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Link {
     sent: u64,
+    sent_at: Instant,
     /// While the last sync is unanswered: since when nothing has been, and when to send it again.
     silence: Option<(Instant, Instant)>,
     /// Each with the last serial number that is too early for it, and its deadline.
@@ -35,7 +39,7 @@ impl Link {
     pub fn note_sending(&mut self, serial: u64, now: Instant) {
         let since = self.silence.map_or(now, |it| it.0);
         let pause = ((now - since) / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-        (self.sent, self.silence) = (serial, Some((since, now + pause)));
+        (self.sent, self.sent_at, self.silence) = (serial, now, Some((since, now + pause)));
     }
 
     pub fn put_off(&mut self, until: Instant) {
@@ -60,6 +64,11 @@ impl Link {
 
     pub fn is_answered(&self) -> bool {
         self.silence.is_none()
+    }
+
+    /// When what the last sync has shown is too old. `None` while that is unanswered.
+    pub fn stale_at(&self) -> Option<Instant> {
+        self.is_answered().then(|| self.sent_at + LONGEST_REST)
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {

@@ -77,8 +77,9 @@ impl Inquiries {
 #[derive(Debug)]
 pub struct Description {
     groups: Vec<DescribedGroup>,
-    /// For each inquiry: the places of its group, topic and partition in the response, and the state.
-    lags: Vec<([usize; 3], Snapshot)>,
+    /// For each inquiry, the rows that wait for it: the places of their group, topic and partition in the response, and
+    /// their state.
+    lags: Vec<Vec<([usize; 3], Snapshot)>>,
 }
 
 impl Description {
@@ -90,6 +91,7 @@ impl Description {
         request: DescribeShareGroupOffsetsRequest,
     ) -> Progress<Self> {
         let mut it = Self { groups: Vec::new(), lags: Vec::new() };
+        let mut inquiries = BTreeMap::new();
         for (place, asked) in
             distinct(request.groups, |it| it.group_id.clone()).into_iter().enumerate()
         {
@@ -128,9 +130,14 @@ impl Description {
                     {
                         (row.start_offset, row.leader_epoch) =
                             (start.to_wire(), leader_epoch.to_wire());
-                        if version >= LAG_VERSION && shares.bounds.ask(cx, it.lags.len(), partition)
-                        {
-                            it.lags.push(([place, topics.len(), rows.len()], snapshot));
+                        let inquiry = *inquiries.entry(partition).or_insert_with(|| {
+                            let is_asked = version >= LAG_VERSION
+                                && shares.bounds.ask(cx, it.lags.len(), partition);
+                            it.lags.extend(is_asked.then(Vec::new));
+                            is_asked.then(|| it.lags.len() - 1)
+                        });
+                        if let Some(inquiry) = inquiry {
+                            it.lags[inquiry].push(([place, topics.len(), rows.len()], snapshot));
                         }
                     }
                     rows.push(row);
@@ -153,10 +160,11 @@ impl Description {
                 self.groups[place] = refusal(self.groups[place].group_id.clone(), code.code())
             }
             Outcome::Bounds(Some((start, end))) => {
-                let ([group, topic, row], snapshot) = &self.lags[place];
-                if let Some(topic) = self.groups[*group].topics.get_mut(*topic) {
-                    topic.partitions[*row].lag =
-                        snapshot.lag(start, end).try_into().unwrap_or(i64::MAX);
+                for ([group, topic, row], snapshot) in &self.lags[place] {
+                    if let Some(topic) = self.groups[*group].topics.get_mut(*topic) {
+                        topic.partitions[*row].lag =
+                            snapshot.lag(start, end).try_into().unwrap_or(i64::MAX);
+                    }
                 }
             }
             _ => {}

@@ -4,28 +4,34 @@
 //! # Invariant
 //!
 //! Whatever changes the stored form of the delivery sets `has_changed`, and whatever may give a waiting member
-//! records sets `needs_review`. [`Queues`](super::queues::Queues) acts on both within the step.
+//! records sets `needs_review`. [`Queues`](super::queues::Queues) acts on both. Each sync has the [`Terms`] from
+//! before all that it is the first to store, so the coordinator can refuse what was done by outdated configs.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_coordinator::Name;
 use hawser_model::dynamic::share::ShareConfig;
-use hawser_model::{Instant, Offset};
+use hawser_model::{Instant, Offset, TopicId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::share_fetch::Failure;
-use hawser_protocol::peer::share::{Activity, StateEpoch, Sync, Update, Verdict, Version};
+use hawser_protocol::peer::share::{Activity, StateEpoch, Sync, Terms, Update, Verdict, Version};
 use hawser_share::{Acknowledgements, Acquired, Claim, Delivery, Holder, Refusal, Rules, Snapshot};
 
-use super::call::{Wish, failure};
+use super::call::{Client, Wish, failure};
 use super::home::Home;
-use super::letters::Post;
+use super::letters::{Office, Post, Sender};
 use super::link::Link;
-use super::reading::{Found, Reader, Reading};
+use super::pool::{Charge, Pool};
+use super::reading::{Found, Reader, Reading, Room};
 use super::start::Start;
 use crate::outbox::Timer;
+use crate::requests::connections::Payer;
 use crate::requests::context::Context;
+use crate::view::View;
 use crate::waiter::{Outcome, QueueTask};
 
 /// How long a queue that has nothing to do outlasts its last member.
@@ -34,6 +40,9 @@ const LINGER: Duration = Duration::from_secs(2);
 const ABSENCE_PAUSE: Duration = Duration::from_secs(5);
 /// Bounds the work of passing over aborted records in one step.
 const MOST_HOLES: usize = 10_000;
+
+/// What all queues have at hand, and have asked for.
+pub type Reads = Pool<Payer, { 256 << 20 }>;
 
 pub struct Queue {
     pub home: Home,
@@ -45,8 +54,12 @@ pub struct Queue {
     pub timer: Option<Timer>,
     pub has_changed: bool,
     pub needs_review: bool,
-    /// What all queues have at hand and have asked for, in bytes.
-    pub taken_bytes: usize,
+    /// That of the member that joined last.
+    pub client: Option<Arc<Client>>,
+    pub room: Room,
+    pub reads_charge: Charge<Payer>,
+    pub letters_charge: Charge<TopicId>,
+    terms: Terms,
     kept_until: Instant,
     phase: Phase,
     reading: Reading,
@@ -66,6 +79,8 @@ pub struct Budget {
     wish: Wish,
     bytes: usize,
     records: u64,
+    /// The response has records that must go alone.
+    is_closed: bool,
 }
 
 #[derive(Default)]
@@ -76,15 +91,16 @@ pub struct Taken {
 
 impl Budget {
     pub fn of(wish: Wish) -> Self {
-        Self { wish, bytes: 0, records: 0 }
+        Self { wish, bytes: 0, records: 0, is_closed: false }
     }
 
     pub fn is_whole(&self) -> bool {
         self.bytes == 0
     }
 
-    fn is_spent(&self) -> bool {
-        self.records >= self.wish.max_records
+    pub fn is_spent(&self) -> bool {
+        self.is_closed
+            || self.records >= self.wish.max_records
             || !self.is_whole() && self.bytes >= self.wish.max_bytes
     }
 }
@@ -98,11 +114,22 @@ fn rules(config: &ShareConfig) -> Rules {
     }
 }
 
+fn terms(view: &View, group: &str, needs_start: bool) -> Terms {
+    let config = view.share_config(group);
+    Terms {
+        as_of: view.cluster.position,
+        reset: needs_start.then(|| config.reset.to_string().into()),
+        read_committed: config.read_committed,
+        has_dead_letters: config.dead_letter_topic.is_some(),
+    }
+}
+
 /// What members do.
 impl Queue {
-    pub fn new(home: Home, group: Name, now: Instant) -> Self {
+    pub fn new(home: Home, group: Name, view: &View) -> Self {
         Self {
             home,
+            terms: terms(view, &group, true),
             group,
             members: BTreeSet::new(),
             last_turn: Holder(0),
@@ -110,8 +137,11 @@ impl Queue {
             timer: None,
             has_changed: true,
             needs_review: false,
-            taken_bytes: 0,
-            kept_until: now + LINGER,
+            client: None,
+            room: Room::default(),
+            reads_charge: None,
+            letters_charge: None,
+            kept_until: view.now() + LINGER,
             phase: Phase::Loading,
             reading: Reading::default(),
             post: Post::default(),
@@ -120,8 +150,26 @@ impl Queue {
     }
 
     /// The state may have been reset while the group was empty, which a sync brings to light.
-    pub fn join(&mut self, holder: Holder) {
-        self.has_changed |= self.members.insert(holder);
+    pub fn join(&mut self, holder: Holder, client: &Arc<Client>) {
+        self.members.insert(holder);
+        (self.client, self.has_changed) = (Some(Arc::clone(client)), true);
+    }
+
+    pub fn is_stale(&self, now: Instant) -> bool {
+        self.link.stale_at().is_some_and(|it| it <= now)
+    }
+
+    /// Must come before all else that is done to the queue.
+    pub fn renew_terms(&mut self, view: &View) {
+        if self.terms.as_of != view.cluster.position {
+            match self.phase {
+                Phase::Loading => self.terms = terms(view, &self.group, true),
+                Phase::Serving(..) if self.link.is_answered() && !self.has_changed => {
+                    self.terms = terms(view, &self.group, false)
+                }
+                Phase::Starting(..) | Phase::Serving(..) => {}
+            }
+        }
     }
 
     pub fn leave(&mut self, holder: Holder, now: Instant) {
@@ -134,6 +182,7 @@ impl Queue {
         by: (Holder, Instant),
         config: &ShareConfig,
         acknowledgements: &Acknowledgements,
+        unconfirmed: &[&Acknowledgements],
     ) -> Result<(), Failure> {
         let Phase::Serving(_, delivery) = &mut self.phase else {
             return Err(failure(Refusal::NotHeld));
@@ -143,7 +192,7 @@ impl Queue {
             config.renews.then_some(()).ok_or((ErrorCode::InvalidRecordState, Some(why)))?;
             self.next_expiry = self.next_expiry.map(|it| it.min(by.1 + config.lock_duration));
         }
-        delivery.acknowledge(&rules(config), by, acknowledgements).map_err(failure)?;
+        delivery.acknowledge(&rules(config), by, acknowledgements, unconfirmed).map_err(failure)?;
         self.note_change(true);
         Ok(())
     }
@@ -151,6 +200,13 @@ impl Queue {
     pub fn release(&mut self, by: (Holder, Instant), config: &ShareConfig) {
         if let Phase::Serving(_, delivery) = &mut self.phase {
             let has_changed = delivery.release(&rules(config), by);
+            self.note_change(has_changed);
+        }
+    }
+
+    pub fn revoke(&mut self, holder: Holder) {
+        if let Phase::Serving(_, delivery) = &mut self.phase {
+            let has_changed = delivery.revoke(holder);
             self.note_change(has_changed);
         }
     }
@@ -171,19 +227,21 @@ impl Queue {
         Reader {
             home: self.home,
             committed_only: config.read_committed,
-            taken_bytes: self.taken_bytes,
+            room: self.room,
+            is_for_fetch: true,
         }
     }
 
-    /// The first batch from `from` on that has available records. It finishes the offsets on the way that
-    /// have nothing to deliver, and begins a read if it comes to one that is not at hand.
+    /// The first available record from `from` on, with those that follow it in its batch without a gap. It finishes
+    /// the offsets on the way that have nothing to deliver, and begins a read if it comes to one that is not at hand.
     fn next_batch(
         &mut self,
         cx: &mut Context,
         config: &ShareConfig,
         from: Offset,
-    ) -> Option<Batch> {
-        let (reader, rules) = (self.reader(config), rules(config));
+        is_for_fetch: bool,
+    ) -> Option<(Batch, Range<Offset>)> {
+        let (reader, rules) = (Reader { is_for_fetch, ..self.reader(config) }, rules(config));
         let Phase::Serving(_, delivery) = &mut self.phase else { return None };
         let earliest =
             self.home.find(cx).filter(|_| !self.link.is_stalled(cx.view.now()))?.1.log.earliest();
@@ -194,7 +252,7 @@ impl Queue {
             } else {
                 self.reading.find(cx, reader, next)
             } {
-                Found::Batch(batch) => return Some(batch.clone()),
+                Found::Batch(batch, end) => return Some((batch.clone(), next..end)),
                 Found::Hole(end) => end,
                 Found::Nothing => return None,
             };
@@ -205,7 +263,12 @@ impl Queue {
     }
 
     pub fn has_records(&mut self, cx: &mut Context, config: &ShareConfig) -> bool {
-        self.next_batch(cx, config, Offset::ZERO).is_some()
+        self.next_batch(cx, config, Offset::ZERO, true).is_some()
+    }
+
+    /// So a marker that follows the last record does not count as lag until the next fetch.
+    pub fn pass_holes(&mut self, cx: &mut Context, config: &ShareConfig) {
+        self.next_batch(cx, config, Offset::ZERO, false);
     }
 
     /// About how many bytes a fetch could have. If it could not have more by waiting, that counts as any number.
@@ -229,23 +292,27 @@ impl Queue {
         config: &ShareConfig,
         budget: &mut Budget,
     ) -> Option<Taken> {
-        if budget.is_spent() {
-            return None;
-        }
         let (rules, now, wish) = (rules(config), cx.view.now(), budget.wish);
         let wanted = wish.max_records - budget.records;
         let mut claim =
-            Claim::new((holder, now), &rules, self.members.len(), wanted, wish.is_exact);
+            Claim::new((holder, now), &rules, self.members.len(), wanted, wish.is_exact)
+                .after(budget.records);
         let (mut batches, mut from) = (Vec::new(), Offset::ZERO);
         while !claim.is_met()
-            && let Some(batch) = self.next_batch(cx, config, from)
-            && (budget.is_whole() || budget.bytes + batch.size() <= wish.max_bytes)
+            && let Some((batch, run)) = self.next_batch(cx, config, from, true)
+            && let is_known =
+                batches.last().is_some_and(|it: &Batch| it.header.base == batch.header.base)
+            && (is_known || budget.is_whole() || budget.bytes + batch.size() <= wish.max_bytes)
             && let Phase::Serving(_, delivery) = &mut self.phase
-            && delivery.acquire(&rules, &mut claim, batch.header.base..batch.header.end())
+            && delivery.acquire(&rules, &mut claim, run.clone())
         {
-            (from, budget.bytes) = (batch.header.end(), budget.bytes + batch.size());
-            batches.push(batch);
+            from = run.end;
+            if !is_known {
+                budget.bytes += batch.size();
+                batches.push(batch);
+            }
         }
+        budget.is_closed |= claim.goes_alone();
         let (reader, acquired) = (self.reader(config), claim.into_acquired());
         let (Phase::Serving(_, delivery), false) = (&self.phase, acquired.is_empty()) else {
             return None;
@@ -278,7 +345,12 @@ impl Queue {
         };
         self.link.note_sending(serial, now);
         let version = Version { leader_epoch: self.home.epoch, serial };
-        Some(Sync { partition: self.home.partition, version, update })
+        Some(Sync {
+            partition: self.home.partition,
+            version,
+            update,
+            terms: Some(self.terms.clone()),
+        })
     }
 
     /// Returns false if the queue must end.
@@ -288,6 +360,7 @@ impl Queue {
             (Phase::Loading, Verdict::Loaded(epoch, snapshot)) => {
                 self.phase = match snapshot {
                     Some(snapshot) => {
+                        self.terms.reset = None;
                         self.post = Post::with_stored(snapshot.waiting_letters());
                         Phase::Serving(epoch, Delivery::restore(&snapshot))
                     }
@@ -302,6 +375,7 @@ impl Queue {
             }
             (Phase::Loading, _) => self.link.put_off(now + ABSENCE_PAUSE),
             (Phase::Serving(_, delivery), Verdict::Stored) => {
+                self.terms.reset = None;
                 self.link.note_answer(cx.out(), serial, now);
                 self.has_changed |= self.post.note_stored(serial, delivery);
             }
@@ -317,9 +391,9 @@ impl Queue {
             (QueueTask::Wake, _) => self.timer = None,
             (QueueTask::Read, _) => {
                 let reader = self.reader(&cx.view.share_config(&self.group));
-                self.reading.take_read(cx, reader, outcome)
+                self.reading.resume(cx, reader, outcome)
             }
-            (QueueTask::Copy, _) => self.post.take_read(cx.view.now(), outcome),
+            (QueueTask::Letters, _) => self.post.resume(cx.view.now(), outcome),
             (QueueTask::Search, Phase::Starting(_, start)) => {
                 start.take_search(cx, self.home, outcome)
             }
@@ -340,12 +414,18 @@ impl Queue {
     }
 
     /// Does all that is due. Dead letters are sent under `serial`. Returns false if the queue must end.
-    pub fn review(&mut self, cx: &mut Context, config: &ShareConfig, serial: u64) -> bool {
+    pub fn review(
+        &mut self,
+        (cx, office): (&mut Context, &mut Office),
+        config: &ShareConfig,
+        serial: u64,
+    ) -> bool {
         let now = cx.view.now();
         if self.home.is_lost(cx) {
             return false;
         }
-        self.has_changed |= self.link.review(cx.out(), now);
+        self.has_changed |=
+            self.link.review(cx.out(), now) || self.next_sync().is_some_and(|it| it <= now);
         if let Phase::Starting(epoch, start) = &mut self.phase
             && let Some(start) = start.find(cx, self.home, config)
         {
@@ -360,7 +440,9 @@ impl Queue {
             }
             self.reading.review(delivery.start(), now);
             let before = (self.post.obstacle.clone(), delivery.waiting_letters());
-            self.post.advance(cx, (self.home, &self.group), (config, delivery), serial);
+            let sender =
+                Sender { home: self.home, group: &self.group, client: self.client.as_deref() };
+            self.post.advance((cx, office), sender, (config, delivery), serial);
             self.has_changed |= before != (self.post.obstacle.clone(), delivery.waiting_letters());
             has_work = self.has_changed
                 || !self.link.is_answered()
@@ -373,15 +455,26 @@ impl Queue {
         !self.members.is_empty() || now < self.kept_until
     }
 
+    /// A queue with locks or letters syncs by itself. Any other matters only to the fetches that come.
+    fn next_sync(&self) -> Option<Instant> {
+        let Phase::Serving(_, delivery) = &self.phase else { return None };
+        self.link
+            .stale_at()
+            .filter(|_| self.next_expiry.is_some() || delivery.letters().next().is_some())
+    }
+
     pub fn next_review(&self) -> Option<Instant> {
         let start =
             if let Phase::Starting(_, start) = &self.phase { start.next_review() } else { None };
         let end = self.members.is_empty().then_some(self.kept_until);
         let parts = [self.link.next_review(), self.reading.next_review(), self.post.next_review()];
-        parts.into_iter().chain([start, end, self.next_expiry]).flatten().min()
+        parts.into_iter().chain([start, end, self.next_expiry, self.next_sync()]).flatten().min()
     }
 
-    pub fn bytes_at_hand(&self) -> usize {
-        self.reading.bytes()
+    /// Brings its charges for memory up to date.
+    pub fn recharge(&mut self, reads: &mut Reads, office: &mut Office) {
+        let at_hand = self.client.as_ref().map(|it| (&it.payer, self.reading.bytes()));
+        reads.recharge(&mut self.reads_charge, at_hand);
+        office.pool.recharge(&mut self.letters_charge, self.post.reserved());
     }
 }

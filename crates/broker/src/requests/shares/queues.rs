@@ -3,10 +3,11 @@
 //! # Invariant
 //!
 //! Each queue has at most one timer, and nothing walks them all. A step sends one message for each group
-//! whose queues have changed.
+//! whose queues have changed. The queues that need a review take turns, so none is put off for good.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
 use hawser_coordinator::{Groups, Name};
 use hawser_model::PartitionId;
@@ -16,9 +17,11 @@ use hawser_protocol::kafka::share_fetch::Failure;
 use hawser_protocol::peer::share::{Request, Synced};
 use hawser_share::{Acknowledgements, Acquired, Holder, Refusal};
 
-use super::call::failure;
+use super::call::{Client, failure};
 use super::home::Home;
-use super::queue::{Budget, Queue, Taken};
+use super::letters::Office;
+use super::queue::{Budget, Queue, Reads, Taken};
+use super::reading::Room;
 use crate::coordinators::coordinator_of;
 use crate::requests::context::Context;
 use crate::waiter::{Outcome, QueueId, QueueTask, RequestItem};
@@ -31,19 +34,25 @@ pub struct Queues {
     by_letters: BTreeMap<u64, QueueId>,
     changed: BTreeSet<QueueId>,
     to_review: BTreeSet<QueueId>,
+    last_reviewed: Option<QueueId>,
     /// Those whose dead letters cannot be written.
     hindered: BTreeSet<QueueId>,
     /// The members of the queues that have ended.
-    orphans: Vec<Holder>,
+    orphans: BTreeSet<Holder>,
     /// Numbers the queues, their syncs and their dead letters. So a sync is later than all that an earlier
     /// queue of its partition has sent.
     last_serial: u64,
-    taken_bytes: usize,
+    reads: Reads,
+    office: Office,
 }
 
 impl Queues {
     pub fn is_empty(&self) -> bool {
         self.all.is_empty() && self.orphans.is_empty()
+    }
+
+    pub fn needs_review(&self) -> bool {
+        !self.to_review.is_empty() || !self.orphans.is_empty()
     }
 
     pub fn has(&self, id: QueueId) -> bool {
@@ -70,13 +79,24 @@ impl Queues {
         id: QueueId,
         act: impl FnOnce(&mut Queue, &mut Context) -> T,
     ) -> Option<T> {
+        self.with_office(cx, id, |queue, cx, _| act(queue, cx))
+    }
+
+    fn with_office<T>(
+        &mut self,
+        cx: &mut Context,
+        id: QueueId,
+        act: impl FnOnce(&mut Queue, &mut Context, &mut Office) -> T,
+    ) -> Option<T> {
         let queue = self.all.get_mut(&id)?;
-        let (bytes, letters) = (queue.bytes_at_hand(), queue.letters_sent());
-        queue.taken_bytes = self.taken_bytes;
+        let letters = queue.letters_sent();
+        let held_bytes = queue.client.as_ref().map_or(0, |it| self.reads.held_by(&it.payer));
+        queue.room = Room { held_bytes, may_grow: self.reads.admits(held_bytes) };
+        queue.renew_terms(cx.view);
         let home = queue.home.after_move(cx);
         queue.has_changed |= std::mem::replace(&mut queue.home, home).epoch != home.epoch;
-        let result = act(queue, cx);
-        self.taken_bytes = self.taken_bytes + queue.bytes_at_hand() - bytes;
+        let result = act(queue, cx, &mut self.office);
+        queue.recharge(&mut self.reads, &mut self.office);
         letters.and_then(|it| self.by_letters.remove(&it));
         self.by_letters.extend(queue.letters_sent().map(|it| (it, id)));
         _ = if queue.obstacle().is_some() {
@@ -125,20 +145,21 @@ impl Queues {
         let id = QueueId(self.next_serial());
         let home =
             Home { id, partition, replica_id: leading.replica_id, epoch: leading.leader.epoch() };
-        self.all.insert(id, Queue::new(home, group.clone(), cx.view.now()));
+        self.all.insert(id, Queue::new(home, group.clone(), cx.view));
         self.by_partition.entry(partition).or_default().insert(group.clone(), id);
         self.with(cx, id, |_, _| id)
     }
 
     fn end(&mut self, cx: &mut Context, id: QueueId) {
-        let queue = self.all.remove(&id).expect("a queue ends once");
+        let mut queue = self.all.remove(&id).expect("a queue ends once");
         let of_partition = self.by_partition.entry(queue.home.partition).or_default();
         of_partition.remove(&queue.group);
         if of_partition.is_empty() {
             self.by_partition.remove(&queue.home.partition);
         }
         queue.letters_sent().and_then(|it| self.by_letters.remove(&it));
-        self.taken_bytes -= queue.bytes_at_hand();
+        self.reads.recharge(&mut queue.reads_charge, None);
+        self.office.pool.recharge(&mut queue.letters_charge, None);
         self.hindered.remove(&id);
         self.orphans.extend(queue.members);
         cx.out().cancel(queue.timer);
@@ -156,10 +177,12 @@ impl Queues {
         cx: &mut Context,
         partition: PartitionId,
         (group, holder): (&Name, Holder),
+        client: &Arc<Client>,
     ) -> QueueId {
         let id = self.open(cx, partition, group).expect("it leads the partition");
-        if !self.all[&id].members.contains(&holder) {
-            self.with(cx, id, |queue, _| queue.join(holder));
+        let queue = &self.all[&id];
+        if !queue.members.contains(&holder) || queue.is_stale(cx.view.now()) {
+            self.with(cx, id, |queue, _| queue.join(holder, client));
         }
         id
     }
@@ -178,19 +201,40 @@ impl Queues {
         }
     }
 
+    /// Has a member leave these queues, and takes back what it holds there at no cost in attempts.
+    pub fn revoke(&mut self, cx: &mut Context, holder: Holder, ids: BTreeSet<QueueId>) {
+        for id in ids {
+            self.with(cx, id, |queue, cx| {
+                queue.leave(holder, cx.view.now());
+                queue.revoke(holder);
+            });
+        }
+    }
+
+    /// `unconfirmed` are the member's earlier acknowledgements in this partition that may or may not have taken
+    /// effect. What repeats one of them is never told that it has not.
     pub fn acknowledge(
         &mut self,
         cx: &mut Context,
         (partition, (group, holder)): (PartitionId, (&Name, Holder)),
         config: &ShareConfig,
-        acknowledgements: &Acknowledgements,
+        (acknowledgements, unconfirmed): (&Acknowledgements, &[(QueueId, Acknowledgements)]),
     ) -> Result<QueueId, Failure> {
         let result = self.current(cx, partition, group).and_then(|id| {
+            let applied =
+                Vec::from_iter(unconfirmed.iter().filter(|it| it.0 == id).map(|it| &it.1));
             self.with(cx, id, |it, cx| {
-                it.acknowledge((holder, cx.view.now()), config, acknowledgements).map(|()| id)
+                it.acknowledge((holder, cx.view.now()), config, acknowledgements, &applied)
+                    .map(|()| id)
             })
         });
-        result.unwrap_or(Err(failure(Refusal::NotHeld)))
+        result.unwrap_or(Err(failure(Refusal::NotHeld))).map_err(|refusal| {
+            let why = "an earlier try at this acknowledgement may or may not have taken effect";
+            match unconfirmed.iter().any(|it| acknowledgements.repeats(&it.1)) {
+                true => (ErrorCode::NotLeaderOrFollower, Some(why)),
+                false => refusal,
+            }
+        })
     }
 
     pub fn offered_bytes(
@@ -200,7 +244,7 @@ impl Queues {
         config: &ShareConfig,
         enough: usize,
     ) -> usize {
-        self.all.get(&id).map_or(0, |it| it.offered_bytes(cx, config, enough))
+        self.all.get(&id).map_or(0, |it| it.offered_bytes(cx, config, enough).min(enough))
     }
 
     pub fn acquire(
@@ -256,20 +300,33 @@ impl Queues {
         }
     }
 
-    /// Reviews one queue that needs it, and lists the members that it may have records for. Returns false if
-    /// nothing was left to do.
+    /// Reviews one queue that needs it, and lists the members that it may have records for. Returns how many members
+    /// it has looked at, or `None` if nothing was left to do.
     pub fn review_next(
         &mut self,
         cx: &mut Context,
         turns: &mut VecDeque<(Holder, Option<QueueId>)>,
-    ) -> bool {
-        turns.extend(self.orphans.drain(..).map(|it| (it, None)));
-        let Some(id) = self.to_review.pop_first() else { return !turns.is_empty() };
-        let serial = self.next_serial();
-        let goes_on = self.with(cx, id, |queue, cx| {
+        wants_records: impl Fn(Holder) -> bool,
+    ) -> Option<usize> {
+        if let Some(orphan) = self.orphans.pop_first() {
+            turns.push_back((orphan, None));
+            return Some(0);
+        }
+        let later =
+            self.to_review.range((self.last_reviewed.map_or(Unbounded, Excluded), Unbounded));
+        let id = *later.chain(self.to_review.first()).next()?;
+        self.to_review.remove(&id);
+        self.last_reviewed = Some(id);
+        let (serial, mut members) = (self.next_serial(), 0);
+        let goes_on = self.with_office(cx, id, |queue, cx, office| {
             let config = cx.view.share_config(&queue.group);
-            let goes_on = queue.review(cx, &config, serial);
-            if goes_on && !queue.members.is_empty() && queue.has_records(cx, &config) {
+            let goes_on = queue.review((cx, office), &config, serial);
+            let is_awaited =
+                queue.members.iter().inspect(|_| members += 1).any(|it| wants_records(*it));
+            if goes_on && !is_awaited && queue.has_changed && !queue.members.is_empty() {
+                queue.pass_holes(cx, &config);
+            }
+            if goes_on && is_awaited && queue.has_records(cx, &config) {
                 let later = queue.members.range((Excluded(queue.last_turn), Unbounded));
                 turns.extend(
                     later.chain(queue.members.range(..=queue.last_turn)).map(|it| (*it, Some(id))),
@@ -280,7 +337,7 @@ impl Queues {
         if goes_on == Some(false) {
             self.end(cx, id);
         }
-        true
+        Some(members)
     }
 
     /// Whether the queue still has records, which this member is then the next to be offered.

@@ -11,7 +11,7 @@ use hawser_model::{Offset, PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::share::{Sync, Synced, Verdict};
 
-use super::Group;
+use super::{BUSY, Group};
 use crate::groups::scope::Scope;
 use crate::groups::share_states::ShareStates;
 use crate::memory_budget::Charge;
@@ -21,7 +21,8 @@ impl Group {
         &self.share_states
     }
 
-    /// A sync that the coordinator has no time or memory for gets no result, and is sent again.
+    /// A sync that the coordinator has no time or memory for gets no result, and is sent again. So does a request for
+    /// the state from a leader with outdated configs, until it has caught up.
     pub fn sync_shares(&mut self, scope: &mut Scope, syncs: Vec<Sync>) -> Vec<Synced> {
         let sync = |sync: Sync| {
             let (partition, version) = (sync.partition, sync.version);
@@ -29,9 +30,16 @@ impl Group {
                 .membership
                 .share()
                 .and_then(|it| it.subscribed().get(&partition.topic).copied());
+            if self.share_states.is_outdated(scope, &sync, subscribed) {
+                return sync.update.map(|_| Synced {
+                    partition,
+                    version,
+                    verdict: Verdict::Fenced,
+                });
+            }
             let snapshot = sync.update.as_ref().map(|it| &it.snapshot);
             self.admit_work(scope, scope.group.len() + snapshot.map_or(0, |it| it.bytes())).ok()?;
-            let charge = self.share_states.charge_for(partition, snapshot);
+            let charge = self.share_states.charge_for(scope.group, partition, snapshot);
             let verdict =
                 match charge.is_new && subscribed.is_none() || self.fits_budget(scope, charge) {
                     true => self.share_states.sync(scope, sync, subscribed)?,
@@ -79,7 +87,7 @@ impl Group {
         let gone = BTreeSet::from_iter(
             gone.iter().filter(|it| known.get(it).is_some_and(Option::is_some)),
         );
-        self.share_states.erase(scope, |it| gone.contains(&it));
+        self.share_states.erase(scope, |it| gone.contains(&it)).then_some(()).ok_or(BUSY)?;
         if !starts.is_empty() {
             let group = self.make_share(scope)?;
             let topics =
@@ -97,25 +105,32 @@ impl Group {
         scope: &mut Scope,
         starts: &BTreeMap<PartitionId, Offset>,
     ) -> Result<(), ErrorCode> {
-        let bytes: usize =
-            starts.keys().map(|it| self.share_states.charge_for(*it, None).bytes).sum();
-        let written = bytes + starts.len() * scope.group.len();
+        let bytes: usize = starts
+            .keys()
+            .map(|it| self.share_states.charge_for(scope.group, *it, None).bytes)
+            .sum();
+        let written = bytes.max(starts.len() * scope.group.len());
         self.admit_work(scope, written)?;
         let fits = self.fits_budget(scope, Charge { bytes: written, is_new: bytes > 0 });
         fits.then_some(()).ok_or(ErrorCode::InvalidCommitOffsetSize)
     }
 
-    /// Returns those of the topics that the group knew.
+    /// Returns those of the topics that the group knew. If they have more states than one step may erase, it erases
+    /// some and has the client ask again.
     pub fn delete_shares(
         &mut self,
         scope: &mut Scope,
         mut topics: BTreeSet<TopicId>,
     ) -> Result<BTreeSet<TopicId>, ErrorCode> {
-        self.admit_work(scope, self.share_states.bytes())?;
+        self.admit_work(scope, self.share_states.bytes(scope.group))?;
         let group = self.membership.share_mut().ok_or(ErrorCode::GroupIdNotFound)?;
         topics.retain(|it| group.subscribed().contains_key(it));
+        (group.member_count() == 0).then_some(()).ok_or(ErrorCode::NonEmptyGroup)?;
+        self.share_states
+            .erase(scope, |it| topics.contains(&it.topic))
+            .then_some(())
+            .ok_or(BUSY)?;
         group.change_topics(scope, &[], &Vec::from_iter(topics.iter().copied()))?;
-        self.share_states.erase(scope, |it| topics.contains(&it.topic));
         Ok(topics)
     }
 }

@@ -95,8 +95,8 @@ impl Share {
         let is_new = self.admit(scope, &id, &beat)?;
         if claimed == LEAVE {
             self.blame(scope, Reason::Left, &id, &beat.client);
-            self.members.remove(&id);
-            record::erase_member(scope, &id);
+            let member = self.members.remove(&id).expect("it was just admitted");
+            self.part_with(scope, &id, &member);
             self.advance(scope);
             return Ok(response.with_member_epoch(LEAVE));
         }
@@ -156,7 +156,10 @@ impl Share {
         let topics = beat.request.subscribed_topic_names.as_ref();
         let topics = topics.map(|names| Topics::from_iter(names.iter().map(|it| name(it))));
         let topics = topics.filter(|it| *it != self.members[id].subscription.topics);
-        topics.iter().for_each(|topics| self.note_subscription(scope, topics));
+        if let Some(topics) = &topics {
+            self.note_awaited(scope, &self.members[id].subscription.topics.clone());
+            self.note_subscription(scope, topics);
+        }
         let member = self.members.get_mut(id).expect("it was just admitted");
         member.renew(scope);
         let rack = beat.request.rack_id.as_ref().map(name).or(member.rack.clone());

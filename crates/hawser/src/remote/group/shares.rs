@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use hawser_node::client::Resource;
 use hawser_protocol::kafka::messages::alter_share_group_offsets_request::{
     AlterShareGroupOffsetsRequestPartition, AlterShareGroupOffsetsRequestTopic,
 };
+use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_share_group_offsets_request::DescribeShareGroupOffsetsRequestGroup;
 use hawser_protocol::kafka::messages::{
-    AlterShareGroupOffsetsRequest, DescribeShareGroupOffsetsRequest, TopicName,
+    AlterShareGroupOffsetsRequest, DescribeConfigsRequest, DescribeShareGroupOffsetsRequest,
+    TopicName,
 };
 
 use super::Group;
@@ -16,6 +19,9 @@ use crate::remote::{Brokers, Offsets, check};
 
 const DESCRIBE_VERSION: i16 = 1;
 const ALTER_VERSION: i16 = 0;
+const DESCRIBE_CONFIGS_VERSION: i16 = 4;
+/// Where a config comes from that has been set on the group itself.
+const SET_ON_GROUP: i8 = 8;
 
 /// By topic. A partition whose start or lag is unknown is left out there.
 #[derive(Default)]
@@ -25,6 +31,18 @@ pub struct ShareOffsets {
 }
 
 impl Group<'_> {
+    /// False too if the user may not read its configs.
+    pub fn has_share_configs(&self, brokers: &mut Brokers) -> Result<bool> {
+        let resource = DescribeConfigsResource::default().with_resource_type(Resource::Group as i8);
+        let resource = resource.with_resource_name(self.id().0).with_configuration_keys(None);
+        let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+        self.ask(brokers, &request, DESCRIBE_CONFIGS_VERSION, |answer| {
+            let all = answer.results.iter().flat_map(|it| &it.configs);
+            let mut set = all.filter(|it| it.config_source == SET_ON_GROUP);
+            Ok(set.any(|it| !it.name.starts_with("consumer.")))
+        })
+    }
+
     pub fn share_offsets(&self, brokers: &mut Brokers) -> Result<ShareOffsets> {
         let group = DescribeShareGroupOffsetsRequestGroup::default().with_group_id(self.id());
         let request =

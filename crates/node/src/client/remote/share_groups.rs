@@ -2,16 +2,21 @@
 //!
 //! Only a start can be read through Kafka's protocol, and not which records beyond it are finished.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use hawser_mirror::groups::config_edits;
-use hawser_mirror::survey::{GroupOffsets, Survey};
+use hawser_mirror::survey::{Catalog, GroupOffsets, Survey};
 use hawser_model::dynamic::Values;
 use hawser_model::share::ShareSettings;
 use hawser_model::{NodeId, Offset};
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_share_group_offsets_request::DescribeShareGroupOffsetsRequestGroup;
+use hawser_protocol::kafka::messages::describe_share_group_offsets_response::{
+    DescribeShareGroupOffsetsResponseGroup as DescribedGroup,
+    DescribeShareGroupOffsetsResponseTopic as DescribedTopic,
+};
 use hawser_protocol::kafka::messages::{
     DescribeConfigsRequest, DescribeShareGroupOffsetsRequest, GroupId,
 };
@@ -34,6 +39,19 @@ fn describe(names: &[GroupId]) -> DescribeShareGroupOffsetsRequest {
     DescribeShareGroupOffsetsRequest::default().with_groups(names.iter().map(asked).collect())
 }
 
+/// A partition that the group has never read is listed without a start. One that was added under the group is read
+/// from its first record, but Kafka does not list it until a member's next heartbeat.
+fn starts_in(topic: &DescribedTopic, size: u32) -> BTreeMap<u32, (Offset, Option<String>)> {
+    let added =
+        (0..size).filter(|_| !topic.partitions.is_empty()).map(|it| (it, Some(Offset::ZERO)));
+    let listed = topic.partitions.iter().filter_map(|it| {
+        Some((it.partition_index.try_into().ok()?, Offset::from_wire(it.start_offset)))
+    });
+    let mut all = BTreeMap::from_iter(added);
+    all.extend(listed);
+    all.into_iter().filter_map(|(index, start)| Some((index, (start?, None)))).collect()
+}
+
 impl Remote {
     /// Adds only the groups whose starts are all there.
     pub(super) fn add_starts(
@@ -42,39 +60,53 @@ impl Remote {
         names: &[GroupId],
         groups: &mut BTreeMap<String, GroupOffsets>,
     ) -> Result<()> {
-        let mut outcome = Ok(());
+        let (mut outcome, mut described) = (Ok(()), Vec::new());
         for names in names.chunks(GROUPS_AT_ONCE) {
-            for group in self.call(broker, &describe(names), START_VERSION)?.groups {
-                let (name, rows) =
-                    (group.group_id.to_string(), group.topics.iter().flat_map(|it| &it.partitions));
-                if let Err(why) = [group.error_code]
-                    .into_iter()
-                    .chain(rows.map(|it| it.error_code))
-                    .try_for_each(check)
-                {
-                    outcome = outcome.and(Err(why.context(format!("share group {name}"))));
-                    continue;
-                }
-                let untold = group.topics.iter().flat_map(|topic| {
-                    let rows = topic.partitions.iter().filter(|it| it.start_offset < 0);
-                    rows.map(|it| {
-                        (topic.topic_name.to_string(), it.partition_index.cast_unsigned())
-                    })
-                });
-                self.untold_starts.insert(name.clone(), untold.collect());
-                let starts = group.topics.iter().map(|topic| {
-                    let rows = topic.partitions.iter().filter_map(|it| {
-                        Some((
-                            it.partition_index.try_into().ok()?,
-                            (Offset::from_wire(it.start_offset)?, None),
-                        ))
-                    });
-                    (topic.topic_name.to_string(), BTreeMap::from_iter(rows))
-                });
-                groups.insert(name, starts.filter(|(_, it)| !it.is_empty()).collect());
+            described.extend(self.describe_all(broker, names)?);
+        }
+        let topics = described.iter().flat_map(|it| &it.topics).map(|it| it.topic_name.as_str());
+        let topics = Vec::from_iter(BTreeSet::from_iter(topics));
+        let catalog = if topics.is_empty() { Catalog::new() } else { self.catalog(Some(&topics))? };
+        for group in &described {
+            let (name, rows) =
+                (group.group_id.to_string(), group.topics.iter().flat_map(|it| &it.partitions));
+            if let Err(why) = [group.error_code]
+                .into_iter()
+                .chain(rows.map(|it| it.error_code))
+                .try_for_each(check)
+            {
+                outcome = outcome.and(Err(why.context(format!("share group {name}"))));
+                continue;
             }
+            let untold = group.topics.iter().flat_map(|topic| {
+                let rows = topic.partitions.iter().filter(|it| it.start_offset < 0);
+                rows.map(|it| (topic.topic_name.to_string(), it.partition_index.cast_unsigned()))
+            });
+            self.untold_starts.insert(name.clone(), untold.collect());
+            let starts = group.topics.iter().map(|topic| {
+                let size = catalog.get(topic.topic_name.as_str()).map_or(0, |it| it.leaders.len());
+                (topic.topic_name.to_string(), starts_in(topic, size as u32))
+            });
+            groups.insert(name, starts.filter(|(_, it)| !it.is_empty()).collect());
         }
         outcome
+    }
+
+    /// A coordinator describes only so many partitions at a time, so the groups that it puts off are asked for again.
+    fn describe_all(&mut self, broker: NodeId, names: &[GroupId]) -> Result<Vec<DescribedGroup>> {
+        let (mut rest, mut described) = (names.to_vec(), Vec::new());
+        while !rest.is_empty() {
+            let mut groups = self.call(broker, &describe(&rest), START_VERSION)?.groups;
+            let is_put_off =
+                |it: &DescribedGroup| it.error_code == ErrorCode::CoordinatorLoadInProgress.code();
+            let goes_on = groups.iter().filter(|it| is_put_off(it)).count() < rest.len();
+            rest = groups
+                .extract_if(.., |it| goes_on && is_put_off(it))
+                .map(|it| it.group_id)
+                .collect();
+            described.append(&mut groups);
+        }
+        Ok(described)
     }
 
     /// See [`Survey::finished_early`]. The cluster must have stood still since the survey.
@@ -97,12 +129,12 @@ impl Remote {
         for (topic, starts) in &survey.groups[group] {
             let rows = &answer.topics.iter().find(|it| it.topic_name.as_str() == topic)?.partitions;
             for (&index, &(start, _)) in starts {
-                let lag = rows
-                    .iter()
-                    .find(|it| it.partition_index == index.cast_signed())?
-                    .lag
-                    .try_into()
-                    .ok()?;
+                // Nothing has been read of an added partition that is not listed yet.
+                let Some(row) = rows.iter().find(|it| it.partition_index == index.cast_signed())
+                else {
+                    continue;
+                };
+                let lag = row.lag.try_into().ok()?;
                 let (start, end) = (
                     start.max(survey.start(topic, index)?),
                     survey.end(topic, index)?.high_watermark,
@@ -162,5 +194,21 @@ impl Remote {
         });
         let lacking = Vec::from_iter(lacking.map(|(name, value)| format!("{name}={value}")));
         Ok((!lacking.is_empty()).then(|| format!("here it lacks {}", lacking.join(", "))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_protocol::kafka::messages::describe_share_group_offsets_response::DescribeShareGroupOffsetsResponsePartition as Row;
+
+    use super::*;
+
+    #[test]
+    fn a_partition_that_is_not_listed_was_added_and_one_without_a_start_was_never_read() {
+        let row =
+            |(index, start)| Row::default().with_partition_index(index).with_start_offset(start);
+        let topic = DescribedTopic::default().with_partitions([(0, 7), (1, -1)].map(row).into());
+        let starts = starts_in(&topic, 3).into_iter().map(|(index, it)| (index, it.0.get()));
+        assert_eq!(Vec::from_iter(starts), [(0, 7), (2, 0)]);
     }
 }

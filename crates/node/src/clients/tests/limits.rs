@@ -21,7 +21,7 @@ use super::*;
 
 impl Rig {
     /// Sets the default quota for each client id. A rate of 0 removes it.
-    fn limit(&self, measure: QuotaKind, per_second: u64) {
+    pub(super) fn limit(&self, measure: QuotaKind, per_second: u64) {
         let (mut quotas, entity) = (Quotas::default(), Entity::default());
         let entity = Entity { client_id: Some(EntityName::Default), ..entity };
         quotas.apply(&Quota { entity, measure, per_second: NonZeroU64::new(per_second) });

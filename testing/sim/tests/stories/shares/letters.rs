@@ -18,7 +18,7 @@ pub fn create_topic(sim: &mut Sim, settings: &[(&'static str, &str)]) -> Partiti
 }
 
 /// The first of three records is rejected, and its letter has nowhere to go.
-fn stranded() -> (Sim, PartitionId, Worker) {
+pub fn stranded() -> (Sim, PartitionId, Worker) {
     let (mut sim, jobs, mut truck) = depot(&[], &TO_DEAD_LETTERS);
     ["bad", "good", "fine"].into_iter().for_each(|it| _ = sim.write(&truck.pack(it)));
     let mut ann = Worker::at(&mut sim, A, "ann", jobs);
