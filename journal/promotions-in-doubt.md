@@ -21,6 +21,8 @@ A round is no snapshot, so a transaction's markers can lie on both sides of a cu
 
 A producer's last whole transaction may still be open in a copy, where the promotion aborts it. So it is in doubt too, if that producer has an open transaction in a partition without its marker.
 
+The first version left each partition's fork at its end. A tester then found that a reversal's plan called the hidden transactions copied. So the fork is now the first offset in doubt.
+
 ## Options
 
 Only the last was built. The others were rejected by argument.

@@ -3,6 +3,7 @@
 mod bans;
 mod create;
 mod doubts;
+mod missing;
 mod promote;
 pub mod restore;
 mod reverse;

@@ -17,13 +17,12 @@ use parking_lot::Mutex;
 use rustix::fs::Access;
 use rustix::io::Errno;
 
+pub use super::fstab::CONTROLLER_FOLDER;
 use super::fstab::{FSTAB, bare_mount_point_of};
 use super::mounts::Mounts;
 use crate::config::{Config, Role, Testing};
 use crate::{process, shortage, threads};
 
-/// Where a node with both roles keeps the controller's store, within one of its disks.
-pub const CONTROLLER_FOLDER: &str = "controller";
 /// How long a starting node waits for the check of its disks' labels. A slower disk does not hold
 /// up the others.
 const VETTING_TIMEOUT: Duration = Duration::from_secs(1);

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use hawser_storage::fs::if_found;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
-use super::folders::CONTROLLER_FOLDER;
-
+/// Where a node with both roles keeps the controller's store, within one of its disks.
+pub const CONTROLLER_FOLDER: &str = "controller";
 pub const FSTAB: &str = "/etc/fstab";
 
 /// The mount point at or above this folder that [`FSTAB`] lists, if nothing is mounted there.

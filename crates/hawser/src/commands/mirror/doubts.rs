@@ -10,9 +10,11 @@ use std::time::Duration;
 use anyhow::Result;
 use hawser_mirror::endings::{self, Endings};
 use hawser_mirror::survey::Survey;
+use hawser_model::Offset;
 use hawser_node::api;
 use hawser_protocol::peer::admin::{Doubted, MirrorChange};
 
+use super::missing::Forks;
 use super::{change, some_of};
 use crate::remote::{Brokers, HttpPort, Target};
 
@@ -39,20 +41,20 @@ pub fn record_cuts(target: &Target, mirror: &str) {
     _ = ask_each(target, |port| target.post::<()>(port, api::MIRROR_CUTS, &mirror));
 }
 
-/// For a mirror that is not running, and has these `topics`. Returns how many are in doubt, and says what it could not search.
+/// For a mirror that is not running, and has these `topics`. Returns those that are in doubt, and says what it could not search.
 pub fn find_and_record<'a>(
     target: &Target,
     mirror: &str,
     (copy, topics): (&Survey, impl Iterator<Item = &'a String>),
     missing: &mut Vec<String>,
-) -> Result<usize> {
+) -> Result<Vec<Doubted>> {
     let copies = topics.filter_map(|name| copy.topics.get_key_value(name));
     let partitions =
         Vec::from_iter(copies.flat_map(|(name, it)| {
             (0..it.ends.len() as u32).map(move |index| (name, it.id, index))
         }));
     if partitions.len() < 2 {
-        return Ok(0);
+        return Ok(Vec::new());
     }
     record_cuts(target, mirror);
     let (path, mut found) = (api::filled(api::MIRROR_ENDINGS, &[&mirror]), BTreeMap::new());
@@ -85,12 +87,26 @@ pub fn find_and_record<'a>(
         partition,
         transactions,
     });
-    record(target, mirror, doubted.collect())
+    let doubted = Vec::from_iter(doubted);
+    record(target, mirror, &doubted).map(|_| doubted)
+}
+
+/// Takes each partition's offset back to its first transaction in doubt. An abort hides that, so neither the list of
+/// what may be missing nor a reversal may count it as copied.
+pub fn lower(offsets: &mut Forks, copy: &Survey, doubted: &[Doubted]) {
+    let names = BTreeMap::from_iter(copy.topics.iter().map(|(name, it)| (it.id, name)));
+    for Doubted { topic, partition, transactions } in doubted {
+        let own =
+            names.get(topic).and_then(|it| offsets.get_mut(*it)?.get_mut(*partition as usize));
+        if let Some(offset) = own {
+            *offset = transactions.iter().map(|it| it.1.start).fold(*offset, Offset::min);
+        }
+    }
 }
 
 /// Returns how many there are.
-pub fn record(target: &Target, mirror: &str, all: Vec<Doubted>) -> Result<usize> {
-    pages(&all).into_iter().try_for_each(|it| change(target, mirror, MirrorChange::Doubt(it)))?;
+pub fn record(target: &Target, mirror: &str, all: &[Doubted]) -> Result<usize> {
+    pages(all).into_iter().try_for_each(|it| change(target, mirror, MirrorChange::Doubt(it)))?;
     Ok(all.iter().map(|it| it.transactions.len()).sum())
 }
 
@@ -115,8 +131,8 @@ fn pages(all: &[Doubted]) -> Vec<Vec<Doubted>> {
 
 #[cfg(test)]
 mod tests {
+    use hawser_model::ProducerId;
     use hawser_model::metadata::SourceTopicId;
-    use hawser_model::{Offset, ProducerId};
 
     use super::*;
 

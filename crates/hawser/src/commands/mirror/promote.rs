@@ -16,7 +16,7 @@ use anyhow::{Result, bail, ensure};
 use hawser_mirror::progress::{self, Progress, Report, Surveys};
 use hawser_mirror::survey::Survey;
 use hawser_model::Offset;
-use hawser_model::metadata::{Acl, Findings, MirrorState, Origin};
+use hawser_model::metadata::{Acl, MirrorState, Origin};
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, TopicName};
 use hawser_protocol::peer::admin::{CutOver, Judged, MirrorChange};
@@ -24,6 +24,7 @@ use hawser_protocol::peer::control::LEASE;
 use serde::Serialize;
 
 use super::bans::{self, Choice};
+use super::missing::{Forks, concluded, from_on, stored};
 use super::status::{self, ASK_AGAIN_AFTER, Look, ensure_running, state_of};
 use super::{change, doubts, some_of};
 use crate::remote::http::OtherRelease;
@@ -43,11 +44,6 @@ const LEASE_MARGIN: Duration = Duration::from_secs(2);
 const DESCRIBE_PRODUCERS_VERSION: i16 = 0;
 const TORN: &str =
     "among those, the rest of any transaction that is committed here in other partitions";
-const FROM_FORKS: &str =
-    "whatever the source has beyond the offsets at which the copies were promoted";
-
-/// An offset for each partition, by topic.
-type Forks = BTreeMap<String, Vec<Offset>>;
 
 #[derive(Default, Serialize)]
 struct Promotion {
@@ -153,26 +149,6 @@ fn print_unforced(target: &Target, name: &str, promotion: &Promotion) -> Result<
     Ok(ExitCode::SUCCESS)
 }
 
-/// What an earlier run has found to be missing, if it came so far.
-pub fn concluded(reports: &[Report]) -> Option<Vec<String>> {
-    let mut lines = reports[0].about.as_ref()?.findings.missing.clone()?;
-    // The offsets of a wide mirror are stored only as numbers.
-    if lines.iter().any(|it| it == FROM_FORKS) {
-        lines.retain(|it| it != FROM_FORKS);
-        lines.splice(..0, from_on(&reports[0].forks));
-    }
-    Some(lines)
-}
-
-/// What is stored of the lines that say what may be missing, which begin with the `offsets`. It has a limit.
-fn stored(offsets: Vec<String>, others: impl Iterator<Item = String>) -> Vec<String> {
-    let is_wide = offsets.iter().map(String::len).sum::<usize>() > Findings::MOST_MISSING_BYTES / 4;
-    let lines =
-        if is_wide { vec![FROM_FORKS.to_owned()] } else { offsets }.into_iter().chain(others);
-    // The controller must find room for the line that counts the rest.
-    Findings::shortened(lines.collect(), Findings::MOST_MISSING_BYTES - 100)
-}
-
 /// Nothing here can fence the source. From this look on, a broker watches it for clients that are still there.
 fn look_back(target: &Target, name: &str, forks: &Forks, before: Option<&Survey>) -> Vec<String> {
     let look = || {
@@ -261,7 +237,7 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
     let copy =
         status::survey_copy(target, &reports, source.as_ref().unwrap_or(&Survey::default()))?;
     let copies = copy.topics.iter().filter(|(name, _)| reports[0].topics.contains_key(*name));
-    let ends = Forks::from_iter(copies.map(|(name, it)| {
+    let mut ends = Forks::from_iter(copies.map(|(name, it)| {
         (
             name.clone(),
             it.ends.iter().map(|it| it.map_or(Offset::ZERO, |it| it.high_watermark)).collect(),
@@ -275,11 +251,11 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
     };
     missing.extend(progress::uncompared(&running));
     let is_restore = reports[0].about.as_ref().is_some_and(|it| it.from.is_empty());
-    let mut in_doubt = 0;
+    let mut doubted = Vec::new();
     if is_restore || target.status()?.features.level < Origin::DOUBTS_FROM {
         missing.push(TORN.to_owned());
     } else {
-        in_doubt = doubts::find_and_record(target, name, (&copy, ends.keys()), &mut missing)?;
+        doubted = doubts::find_and_record(target, name, (&copy, ends.keys()), &mut missing)?;
     }
     let aborted = open_transactions(target, &copy, &reports, &mut missing);
     let mut first_open = BTreeMap::new();
@@ -287,7 +263,10 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
         let first = first_open.entry(&*it.partition).or_insert(it.first_offset);
         *first = it.first_offset.min(*first);
     }
-    let forks = progress::forks(&copy, &reports[0], |it| Offset::from_wire(*first_open.get(it)?));
+    let mut forks =
+        progress::forks(&copy, &reports[0], |it| Offset::from_wire(*first_open.get(it)?));
+    [&mut forks, &mut ends].into_iter().for_each(|it| doubts::lower(it, &copy, &doubted));
+    let in_doubt = doubted.iter().map(|it| it.transactions.len()).sum();
     let named = aborted.iter().map(|Aborted { partition, producer_id, first_offset }| {
         format!("{partition}: the transaction of producer {producer_id} from offset {first_offset} on, which was open and is aborted")
     });
@@ -330,15 +309,6 @@ fn promote(
     let topics = reports[0].topics.keys().cloned().collect();
     let surplus_acls = reports[0].about.iter().flat_map(|it| it.surplus.clone()).collect();
     Ok(Promotion { topics, lifted_bans, kept_bans, surplus_acls, ..Promotion::default() })
-}
-
-fn from_on(forks: &Forks) -> impl Iterator<Item = String> {
-    forks.iter().map(|(name, offsets)| {
-        format!(
-            "{name}: whatever the source has from these offsets on, by partition: {}",
-            show::list(offsets)
-        )
-    })
 }
 
 /// The ranges that the source has beyond the forks. A topic without forks is missing as a whole.
@@ -494,7 +464,7 @@ fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
         }
         if *in_doubt > 0 {
             lines.push(format!(
-                "\nIn doubt: {}. They were committed, but may lack parts here. read_committed consumers wait there. \
+                "\nIn doubt: {}, counted once in each partition. They were committed, but may lack parts here. read_committed consumers wait there. \
                  `hawser transaction list` shows them. `hawser transaction abort --restored` hides them all, and `commit` in \
                  place of `abort` shows what there is of them.",
                 show::count(*in_doubt, "transaction")

@@ -233,7 +233,7 @@ fn status<'a>(mirror: &'a str, reports: &'a [Report], progress: &'a Progress) ->
     let faults = findings.flat_map(|it| &it.faults);
     troubles.extend(faults.map(|(topic, why)| format!("{topic}: {why}")));
     troubles.retain(|it| !progress.caught_up && !progress.faults.contains(it));
-    let missing = super::promote::concluded(reports).into_iter().flatten();
+    let missing = super::missing::concluded(reports).into_iter().flatten();
     troubles.extend(missing.map(|it| format!("may be missing: {it}")));
     let is_exposed = reports[0].about.as_ref().is_some_and(|it| it.is_exposed);
     troubles.extend(is_exposed.then(|| EXPOSED.to_owned()));

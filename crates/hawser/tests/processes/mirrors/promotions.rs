@@ -189,6 +189,10 @@ fn a_forced_promotion_shows_all_of_a_transaction_or_none() {
     say(&copy, "transaction abort --restored").unwrap();
     feed(&mut command(&copy, "produce scans --partition 1"), numbers(20..21)).unwrap();
     assert_eq!((read(), bills()), (numbers(20..21), 0));
+    let reverse = format!("mirror reverse back --from {} --plan", copy.bootstrap());
+    let plan = crate::shell::ask(&source, &reverse).unwrap();
+    let mut lost = plan["lost"].as_array().unwrap().iter();
+    assert!(lost.any(|it| it["partition"] == 1 && it["from"] == 0), "{plan}");
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub fn spread(target: &Target, id: SourceTopicId, mirror: &Mirror) -> Result<()>
             transactions: it.transactions,
         }));
     }
-    if let count @ 1.. = super::super::doubts::record(target, &mirror.name, found)? {
+    if let count @ 1.. = super::super::doubts::record(target, &mirror.name, &found)? {
         eprintln!(
             "In doubt: {} in the topics that were restored before, since they may have had a part in what was given up.",
             show::count(count, "transaction")
