@@ -74,15 +74,15 @@ impl Outbox {
         self.wake(waiter, Outcome::Probed(waits));
     }
 
-    /// The wait ends with the chore's outcome.
+    /// The wait ends with [`Outcome::Chore`].
     pub fn begin_chore(&mut self, chore: Chore, waiter: impl Into<Waiter>) {
         let id = self.chores.insert(waiter.into()) as u64;
         self.push(Effect::Chore { id, chore });
     }
 
-    pub fn end_chore(&mut self, id: u64, ChoreResult(outcome): ChoreResult) {
+    pub fn end_chore(&mut self, id: u64, result: ChoreResult) {
         let waiter = self.chores.remove(id as usize);
-        self.wake(waiter, outcome);
+        self.wake(waiter, Outcome::Chore(result));
     }
 
     pub fn set_timer(&mut self, due: Instant, waiter: impl Into<Waiter>) -> Timer {

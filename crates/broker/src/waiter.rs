@@ -8,15 +8,12 @@
 //!
 //! Each wait ends exactly once, unless it is a timer that is cancelled.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use hawser_coordinator::{Granted, Name, Reply};
 use hawser_model::{
     Compaction, Instant, LeaderEpoch, NodeId, Now, Offset, PartitionId, ReplicaId,
     TransactionSerial,
 };
-use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin;
 use hawser_protocol::peer::backfill::Chunk;
@@ -26,6 +23,7 @@ use hawser_share::Holder;
 use hawser_storage::{Headers, ReadError, TimeMatch};
 use hawser_tiering::{Aborted, Failure};
 
+use crate::chore::ChoreResult;
 use crate::event::{Caller, ConnectionId};
 
 #[derive(Debug)]
@@ -294,12 +292,7 @@ pub enum Outcome {
     Admitted(Result<Option<TransactionSerial>, ErrorCode>),
     /// A log's start offset and high watermark, if its leader has told them.
     Bounds(Option<(Offset, Offset)>),
-    /// The offsets without a record in some compacted batches, up to the offset that is given too.
-    Gaps(Vec<Range<Offset>>, Offset),
-    /// A batch of dead letters. `None` if it would be too large for its topic.
-    Composed(Option<Box<Submitted>>),
-    /// `None` if the batch is corrupt.
-    Checked(Option<Box<Submitted>>),
+    Chore(ChoreResult),
 }
 
 /// The write may or may not commit. The variants map to the two error codes that every client

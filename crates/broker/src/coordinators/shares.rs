@@ -17,7 +17,7 @@ use hawser_protocol::peer::share::{Answer, Request};
 
 use super::Coordinators;
 use super::shard::can_commit;
-use crate::chore::Chore;
+use crate::chore::{Chore, ChoreResult};
 use crate::env::Env;
 use crate::group_lag::extent;
 use crate::replica_manager::ReplicaManager;
@@ -55,7 +55,7 @@ pub fn serve(
             }
             let check = move || {
                 let mut allowance = Allowance::for_request(batch.len());
-                Outcome::Checked(Submitted::check(batch, &mut allowance).ok().map(Box::new))
+                ChoreResult::Checked(Submitted::check(batch, &mut allowance).ok().map(Box::new))
             };
             let chore = Chore::new(partition.topic, check);
             env.out.begin_chore(chore, waiter(ShareDebt::Check(id, partition)));
@@ -105,7 +105,7 @@ pub fn answer(
             Reply::SharesSynced(results) => Answer::Synced { group, results },
             _ => return,
         },
-        (ShareDebt::Check(id, partition), Outcome::Checked(batch)) => {
+        (ShareDebt::Check(id, partition), Outcome::Chore(ChoreResult::Checked(batch))) => {
             return take_letters(env, replicas, (to, id), partition, batch.map(|it| *it));
         }
         (ShareDebt::Letters(id), Outcome::Committed(result)) => {

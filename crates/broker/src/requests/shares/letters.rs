@@ -24,7 +24,7 @@ use hawser_storage::Priority;
 
 use super::call::Client;
 use super::home::Home;
-use crate::chore::Chore;
+use crate::chore::{Chore, ChoreResult};
 use crate::disks::Query;
 use crate::requests::context::Context;
 use crate::waiter::{Outcome, QueueTask};
@@ -228,8 +228,9 @@ impl Post {
             most_bytes: fit.most_bytes,
         };
         // The records are the source topic's, and the turns of the letters' topic are for the checks of its leader.
-        let chore =
-            Chore::new(home.partition.topic, || Outcome::Composed(draft.finish().map(Box::new)));
+        let chore = Chore::new(home.partition.topic, || {
+            ChoreResult::Composed(draft.finish().map(Box::new))
+        });
         cx.out().begin_chore(chore, home.task(QueueTask::Letters));
         self.stage = Stage::Busy;
     }
@@ -260,7 +261,7 @@ impl Post {
             Outcome::Read(chunk) if !chunk.range.is_empty() => {
                 Stage::Read(chunk.batches, chunk.range.end)
             }
-            Outcome::Composed(letters) => Stage::Composed(letters),
+            Outcome::Chore(ChoreResult::Composed(letters)) => Stage::Composed(letters),
             _ => Stage::Paused(now + RETRY_PAUSE),
         };
     }

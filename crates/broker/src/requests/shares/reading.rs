@@ -17,7 +17,7 @@ use hawser_protocol::batch::{Batch, up_to_bytes};
 
 use super::gaps;
 use super::home::Home;
-use crate::chore::Chore;
+use crate::chore::{Chore, ChoreResult};
 use crate::disks::Query;
 use crate::requests::context::Context;
 use crate::requests::fetch::{Records, deliverable, offered};
@@ -220,7 +220,10 @@ impl Reading {
         self.drop_outdated(cx, reader);
         let (records, read) =
             match (self.under_way.take().expect("a task has one outcome"), outcome) {
-                (Task::FindGaps(mut stretch, sifting), Outcome::Gaps(gaps, end)) => {
+                (
+                    Task::FindGaps(mut stretch, sifting),
+                    Outcome::Chore(ChoreResult::Gaps(gaps, end)),
+                ) => {
                     stretch.batches.retain(|it| it.header.base < end);
                     (stretch.range.end, stretch.bytes) =
                         (end, stretch.bytes + size_of_val(&gaps[..]));
@@ -262,7 +265,7 @@ impl Reading {
             let batches = stretch.batches.clone();
             let chore = Chore::new(reader.home.partition.topic, move || {
                 let (gaps, end) = gaps::find(&batches, end);
-                Outcome::Gaps(gaps, end)
+                ChoreResult::Gaps(gaps, end)
             });
             cx.out().begin_chore(chore, reader.home.task(QueueTask::Read));
             self.under_way = Some(Task::FindGaps(stretch, self.sifting));
