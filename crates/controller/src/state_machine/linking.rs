@@ -6,11 +6,10 @@ use hawser_model::NodeId;
 
 use super::pending::PendingImage;
 
-/// It walks the partitions only while a link is broken.
 pub fn brokers(pending: &PendingImage) -> BTreeSet<NodeId> {
     let (mut needed, are_linked) = (BTreeSet::new(), |one, other| pending.are_linked(one, other));
-    for (_, partition) in pending.cluster().partitions().take_while(|_| pending.has_broken_links())
-    {
+    for id in pending.ends_of_broken_links().flat_map(|it| pending.index().partitions_on(it)) {
+        let partition = pending.partition(id);
         let in_sync = BTreeSet::from_iter(partition.in_sync().map(|it| it.node));
         let least = usize::from(partition.min_isr).max(2);
         needed

@@ -344,9 +344,11 @@ impl PendingImage {
         !misses(one, other) && !misses(other, one)
     }
 
-    pub fn has_broken_links(&self) -> bool {
+    /// One end of each broken link between running brokers.
+    pub fn ends_of_broken_links(&self) -> impl Iterator<Item = NodeId> {
         let is_up = |id: &NodeId| self.cluster.is_up(*id);
-        self.unreachable.iter().any(|(from, others)| is_up(from) && others.iter().any(is_up))
+        let broken = self.unreachable.iter().filter(move |it| it.1.iter().any(is_up));
+        broken.map(|it| *it.0).filter(is_up)
     }
 
     /// See [`Racks::refresh`].

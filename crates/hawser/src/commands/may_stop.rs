@@ -81,8 +81,8 @@ fn objections(status: &Status, node: NodeId) -> Result<Objections> {
 impl Objections {
     fn add_for_broker(&mut self, status: &Status, node: NodeId) {
         let behind = status.totals.under_replicated;
-        // A controller of feature level 5 names no spare broker.
-        let is_told = behind > 0 || !status.spare_brokers.is_empty();
+        // Below feature level 6, the controller may name no spare broker.
+        let is_told = behind > 0 || status.features.level.get() >= 6;
         if is_told && !status.spare_brokers.contains(&node) {
             self.reasons.push(format!(
                 "some partitions would refuse writes, or have one copy in sync, since {}",
