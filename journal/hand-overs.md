@@ -29,15 +29,32 @@ The first row is from KafkaJS 2.2.4's `producer/sendMessages.js`.
 |---|---|---|
 | KafkaJS | takes back the whole request, and repeats it only to brokers that have not answered this `send` | a request taken whole or not at all. But if the successor has answered the same `send`, the moved partition's records are dropped |
 | any with `acks=0` | hears nothing | no change of broker |
+| librdkafka in a transaction | never sends the batch again if it is aborting, and waits for it | no change of broker. We first blamed the coordinators' moves, but 8 of 24 aborts still hung when only other leaders moved |
 | any without idempotence, with several batches in flight | repeats each as its refusal comes | a change without doubles. Its order depends on its back-off outlasting the other refusals |
 
 No answer saves KafkaJS's `send`. A final error makes it keep the former leader for five minutes. A refusal from the successor too would have to hit the very same `send`, which no broker can know.
-Passing the batch on to the successor would save all three. That is a second path for writes, with its own rights, sequences and transactions, and was not tried.
+Passing the batch on to the successor would save them all. That is a second path for writes, with its own rights, sequences and transactions, and was not tried.
 
-So these three are *fragile writers*. Their leaders report them, and neither the balancer nor the relief of an overload moves such a leader, or a coordinator. A preferred election after a failure still does, as in Kafka.
+So these are *fragile writers*. Their leaders report them, and neither the balancer nor the relief of an overload moves a leader of their topics, or a coordinator. A preferred election after a failure still does, as in Kafka.
 
 A missing name and Produce version 7 do not identify KafkaJS, since load generators and scripts look the same. A request for several partitions does not either: three partitions on three brokers never make one.
 Its batches have 0 for the epochs that it does not know, where most clients write -1, and the search for retries already relies on that.
+
+## What is left
+
+`load.py` with ten writers, single runs on a crowded machine, as lost / doubled:
+
+| | changes | librdkafka, sarama, aiokafka | KafkaJS, four ways | kafka-go, `acks=0` |
+|---|---|---|---|---|
+| moves between disks, 150 ms | 0 | exact | exact | exact |
+| elections, 150 ms | 240 | exact, but 27 of librdkafka's out of order | exact | 362 / 0 |
+| drains, 150 ms | 112 | exact | 6 / 24 | 153 / 0 |
+| five stops, 60 ms | 163 | exact | 11 / 21 | 205 / 0 |
+| five stops on `885b8202`, five writers | 119 | | 2 / 17, and two producers stopped | 190 / 0 |
+| one stop of Kafka's, five writers | 7 | | 2 / 18 | 263 / 0 |
+
+KafkaJS lost more at stops than before. The likely reason: a write that was stored and answered as in doubt made it look the leaders up, at no cost if it then skipped that write. Now that write succeeds, and the next is refused.
+By its source, it would survive a stop whose broker closed its idle connections and accepted no new ones, since it then fails before it sends anything. That was not tried.
 
 ## Overdue writes
 

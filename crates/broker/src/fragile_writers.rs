@@ -1,8 +1,9 @@
 //! Notices the producers that no hand-over can bring to another broker unharmed. The controller is told, and
-//! leaves their partitions' leaders where they are unless it has a better reason than balance.
+//! leaves their topics' leaders where they are unless it has a better reason than balance.
 //!
 //! - With `acks=0` a client hears of no refusal, so what it sends to the former leader is lost.
 //! - KafkaJS repeats a `send` only to the brokers that have not answered it, which may leave the successor out.
+//! - librdkafka hangs in an abort if one of the transaction's batches is refused meanwhile.
 //! - Without idempotence, a client that has several batches in flight may repeat them behind later ones.
 
 use std::time::Duration;

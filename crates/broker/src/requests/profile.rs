@@ -48,6 +48,8 @@ pub struct Profile {
     pub calls_offsets_unstable: bool,
     /// An abort waits for an AddPartitionsToTxn that it may have overtaken. For librdkafka.
     pub abort_awaits_add: bool,
+    /// If a batch in flight is refused during an abort, librdkafka waits until the transaction times out.
+    pub abort_hangs_at_refusal: bool,
     /// Its connection is closed if no offsets follow its AddOffsetsToTxn, which ends a hang of librdkafka's.
     pub needs_reminder_of_offsets: bool,
     /// A successful abort is answered with the error that makes librdkafka take a new epoch. It
@@ -135,6 +137,7 @@ impl Software {
                 lists_departed_brokers: true,
                 calls_offsets_unstable: true,
                 abort_awaits_add: true,
+                abort_hangs_at_refusal: true,
                 needs_reminder_of_offsets: true,
                 follows_coordinator: true,
                 renews_epoch_after_abort: self.0 == Library::Librdkafka,

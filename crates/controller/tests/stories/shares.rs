@@ -154,13 +154,13 @@ fn overload_that_all_share_moves_nothing_even_if_one_holds_writes_far_longer() {
 }
 
 #[test]
-fn a_starved_broker_keeps_the_leaders_that_have_fragile_writers() {
+fn a_starved_broker_keeps_its_leaders_if_any_partition_of_their_topic_has_a_fragile_writer() {
     let mut fleet = Fleet::new(6, Settings::default());
-    let led = fleet.backlogs.keys().copied().filter(|&it| fleet.world.leader(it) == Some(B));
-    fleet.world.fragile = led.step_by(3).collect();
+    let elsewhere = fleet.backlogs.keys().copied().find(|&it| fleet.world.leader(it) != Some(B));
+    fleet.world.fragile.extend(elsewhere);
+    let elections = fleet.elections();
     fleet.starve(B, 0.4);
     fleet.run_for(seconds(30));
 
-    assert!(fleet.world.leaders_on(B) <= LEADERS / 2);
-    assert!(fleet.world.fragile.iter().all(|&it| fleet.world.partition(it).epoch.get() == 0));
+    assert_eq!(fleet.elections(), elections);
 }

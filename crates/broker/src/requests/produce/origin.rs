@@ -43,8 +43,8 @@ pub struct Origin {
     pub attempt: Option<Attempt>,
     pub version: i16,
     pub writes_one_at_a_time: bool,
-    /// See [`Profile::may_repeat_whole_requests`].
-    pub repeats_whole_requests: bool,
+    /// Whether its client is known to be a [fragile writer](crate::fragile_writers).
+    is_fragile: bool,
     pub is_answered: bool,
     /// That of its request.
     pub serial: u64,
@@ -73,8 +73,10 @@ impl Origin {
             attempt: sealed.and_then(|it| attempt(it, connection, sender.version)),
             version: sender.version,
             writes_one_at_a_time: sender.profile.writes_one_at_a_time,
-            repeats_whole_requests: sender.profile.may_repeat_whole_requests
-                && sealed.is_some_and(|it| it.has_zeros_for_unknown),
+            is_fragile: sender.acks == 0
+                || sender.profile.abort_hangs_at_refusal && sender.transactional_id.is_some()
+                || sender.profile.may_repeat_whole_requests
+                    && sealed.is_some_and(|it| it.has_zeros_for_unknown),
             is_answered: sender.acks != 0,
             serial: sender.serial,
             keyless: sealed.map(|it| it.keyless.clone()).unwrap_or_default(),
@@ -85,7 +87,7 @@ impl Origin {
 
     /// `None` if it surely survives a change of leader.
     pub fn as_writer(&self) -> Option<Writer> {
-        if self.repeats_whole_requests || !self.is_answered {
+        if self.is_fragile {
             Some(Writer::Fragile)
         } else {
             self.stamp.is_none().then_some(Writer::WithoutIdempotence(self.connection))

@@ -3,9 +3,15 @@
 //! KafkaJS then sends all the batches again, or gives all their sequences to its next ones. So whatever was
 //! stored of such a request is stored twice, or makes the next request fail in turn.
 //!
+//! With idempotence, kafka-python 2 looks the same, and would repeat the other batches beside a refused one until they
+//! time out. So there a refusal that can last, such as for min ISR, concerns its own batch. That costs KafkaJS one send at most.
+//!
 //! # Invariant
 //!
 //! The batches that are sure to be appended go last, all at once, and only if no other has been refused.
+
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::produce::Refusal;
 
 use super::decision::would_append;
 use super::response::await_successor;
@@ -13,8 +19,14 @@ use super::{Produce, Producers, Stage};
 use crate::requests::context::Context;
 
 impl Stage {
-    fn is_refused(&self) -> bool {
-        matches!(self, Self::Rejecting(..) | Self::Done(Err(_)))
+    /// Whether it is refused, and the request's other batches must be left out for that.
+    fn spoils_request(&self, is_idempotent: bool) -> bool {
+        use ErrorCode::{MessageTooLarge, NotLeaderOrFollower, OutOfOrderSequenceNumber};
+        let (Self::Rejecting(code, _) | Self::Done(Err(Refusal { code, .. }))) = self else {
+            return false;
+        };
+        !is_idempotent
+            || matches!(code, MessageTooLarge | NotLeaderOrFollower | OutOfOrderSequenceNumber)
     }
 
     fn is_undecided(&self) -> bool {
@@ -42,7 +54,8 @@ impl Producers {
                 self.take_deferred(cx, request, place);
             }
         }
-        if request.batches.iter().any(|it| it.1.is_refused()) {
+        let is_idempotent = request.batches.iter().any(|it| it.0.stamp.is_some());
+        if request.batches.iter().any(|it| it.1.spoils_request(is_idempotent)) {
             for (origin, stage) in &mut request.batches {
                 if matches!(stage, Stage::Deferred(_)) {
                     self.refusals.hold_back_later_batches(origin, cx.view.now());

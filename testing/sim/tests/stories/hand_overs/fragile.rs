@@ -9,7 +9,7 @@ use hawser_sim::clients::requests;
 use super::*;
 
 fn is_reported(write: impl Fn(&mut Sim, PartitionId, &mut Sender)) -> bool {
-    let (mut sim, scans, mut truck) = three_replicas();
+    let (mut sim, scans, mut truck) = three_replicas_in(crate::groups::setup());
     let is_seen = Rc::new(Cell::new(false));
     let seen = is_seen.clone();
     sim.lose(move |packet| {
@@ -54,4 +54,19 @@ fn a_producer_without_idempotence_that_awaits_each_answer_is_not_fragile() {
         let write = sim.connect_to(A);
         assert_eq!(["one", "two"].map(|it| write(sim, &Parcel::plain(scans, it))), [Ok(0), Ok(1)]);
     }));
+}
+
+#[test]
+fn a_transactional_producer_is_fragile_if_it_is_librdkafkas() {
+    for (software, is_fragile) in [("librdkafka 2.16.0", true), ("apache-kafka-java 4.4.0", false)]
+    {
+        let is_reported = is_reported(|sim, scans, _| {
+            let mut truck = crate::transactions::Truck::new(sim, "truck", Protocol::V1, scans);
+            truck.begin(sim);
+            let (connection, request) =
+                (sim.open_as(A, software), truck.write_request(sim, "scan"));
+            sim.request_on(&connection, &request, 9).unwrap();
+        });
+        assert_eq!(is_reported, is_fragile, "{software}");
+    }
 }

@@ -81,6 +81,19 @@ fn a_send_that_meets_one_new_leader_is_stored_in_no_partition() {
     assert_eq!(producer.counts(&mut sim), [0, 0]);
 }
 
+/// kafka-python 2 sends such requests too.
+#[test]
+fn with_idempotence_a_partition_under_min_isr_holds_up_no_other() {
+    let (mut sim, mut producer) = Producer::new();
+    let [healthy, short] = producer.partitions;
+    configure(&mut sim, A, short, "min.insync.replicas", "3");
+    lose_follower(&mut sim, short, C);
+
+    assert_eq!(producer.send(&mut sim, ["scan"; 2]), Err(ErrorCode::NotEnoughReplicas));
+
+    assert_eq!(sim.consume(healthy), ["scan in 0"]);
+}
+
 #[test]
 fn its_offsets_wait_for_a_new_coordinator_to_load() {
     let (mut sim, truck) = crate::transactions::truck_in(setup(), Protocol::V1, &[]);
