@@ -67,9 +67,11 @@ pub fn resume(env: &mut Env, late: &mut Late, mut change: Box<Change>, outcome: 
             // A reply follows the metadata that it is based on.
             let seen = view.cluster.position.index;
             change.sent.as_of.index = if undoes { seen } else { index.max(seen) };
-            change.proven_at = Some(view.clock.outside());
+            // A closure is waited for only once, or a busy rival would overtake the change during each wait.
+            let is_first = change.proven_at.replace(view.clock.outside()).is_none();
             let wait = sent.patience.filter(|_| destroys(&change));
-            let proof = Proof::StaysOpen(wait.unwrap_or(CLOSURE_FOLLOWS_WITHIN));
+            let wait = wait.or(is_first.then_some(CLOSURE_FOLLOWS_WITHIN));
+            let proof = wait.map_or(Proof::Acknowledged, Proof::StaysOpen);
             env.out.probe(change.caller, proof, Waiter::Change(change));
         }
         answer => env.out.wake(change.waiter, answer),

@@ -9,7 +9,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
 
 use super::abandoned::{commit_on, create_anew, create_on};
-use super::proxied::{BRIEF, LARGE, SMALL, WEEK, set};
+use super::proxied::{BRIEF, LARGE, SMALL, WEEK, change, set};
 use crate::groups::{GROUP, billing, fetch_offset};
 use crate::stage::*;
 
@@ -125,4 +125,19 @@ fn each_broker_names_itself_as_the_controller_also_to_a_client_that_has_made_a_c
         pool.map(|it| *sim.request_on(&it, &MetadataRequest::default(), 9).unwrap().controller_id);
 
     assert_eq!(named, [A, B, C].map(|it| it.to_wire()));
+}
+
+#[test]
+fn a_busy_tool_starves_no_others_change() {
+    let (mut sim, scans, _) = three_replicas();
+    let [patient, busy] = [A, B].map(|it| sim.open_as(it, LIBRDKAFKA));
+    set(&mut sim, &busy, scans, SMALL).unwrap();
+
+    let pending = sim.begin_on(&patient, &change(&sim, scans, WEEK), 1);
+    for config in [LARGE, SMALL].repeat(20) {
+        set(&mut sim, &busy, scans, config).unwrap();
+        sim.run_for(millis(20));
+    }
+
+    assert!(pending.is_answered());
 }

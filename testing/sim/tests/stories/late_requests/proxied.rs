@@ -59,7 +59,6 @@ fn a_late_config_undoes_no_later_value() {
         ("sarama", A, [SMALL, LARGE]),
         ("sarama", B, [BRIEF, WEEK]),
         ("sarama", B, [("cleanup.policy", "delete"), ("cleanup.policy", "compact")]),
-        ("kgo", B, [SMALL, LARGE]),
     ] {
         let (mut sim, scans, _) = three_replicas();
         let [proxied, other] = [A, elsewhere].map(|it| sim.open_as(it, software));
@@ -73,6 +72,18 @@ fn a_late_config_undoes_no_later_value() {
         assert_eq!(settings(&sim), before);
         assert_eq!(set(&mut sim, &proxied, scans, late), Ok(()));
     }
+}
+
+#[test]
+fn franz_gos_late_config_undoes_none_of_its_own_at_another_broker() {
+    let (mut sim, scans, _) = three_replicas();
+    let [proxied, other] = [A, B].map(|it| sim.open_as(it, "kgo"));
+    sim.run_for(seconds(3));
+    set(&mut sim, &other, scans, LARGE).unwrap();
+
+    assert!(set(&mut sim, &proxied, scans, SMALL).is_err());
+
+    assert_eq!(sim.cluster().topic(scans.topic).unwrap().settings.max_batch_bytes, 999_999);
 }
 
 #[test]
