@@ -161,7 +161,8 @@ async fn survey(
     Ok((parts, own))
 }
 
-/// The partitions that only their horizons tell of, since they had yet to upload anything.
+/// The partitions that only their horizons tell of, since they had yet to upload anything. One that was never
+/// seen without transactions counts as not tiered yet, or it would put all that the cluster ever wrote in doubt.
 fn unstored(
     horizons: &[Horizon],
     stored: &[(TopicFolder, u32, Option<ManifestName>)],
@@ -170,7 +171,10 @@ fn unstored(
     let newest = horizons.iter().map(|it| it.at).max().unwrap_or_default();
     let recent = horizons.iter().filter(|it| it.at + HORIZON_LASTS >= newest);
     let empty = recent.filter(|it| [Offset::ZERO, Offset::MAX].contains(&it.uploaded_end));
-    empty.map(|it| (it.folder, it.partition)).filter(|it| !stored.contains(it)).collect()
+    let existing = BTreeSet::from_iter(empty.map(|it| (it.folder, it.partition)));
+    let vouched = horizons.iter().filter(|it| it.uploaded_end == Offset::ZERO);
+    let vouched = vouched.map(|it| (it.folder, it.partition));
+    vouched.filter(|it| existing.contains(it) && !stored.contains(it)).collect()
 }
 
 /// Takes a partition's transactions in their producers' order, each with whether it is in doubt. No entry covers one that is not.

@@ -275,6 +275,20 @@ fn a_topic_that_has_no_object_yet_may_have_a_part_of_any_transaction() {
 }
 
 #[test]
+fn a_topic_that_became_tiered_with_records_counts_only_from_its_first_object() {
+    let mut lost = Lost::after_writes(1);
+    lost.upload_all();
+    lost.vouch(Vec::new());
+    let unstored =
+        Horizon { folder: folder_of(PARTITIONS), partition: 0, uploaded_end: Offset::MAX, at: END };
+    let horizons = Horizons { partitions: vec![unstored], torn: Vec::new() };
+
+    lost.rig.run(Command::Vouch { broker: NodeId::new(9), horizons }).unwrap();
+
+    assert_eq!(lost.in_doubt(&[]), [].into());
+}
+
+#[test]
 fn an_idle_partition_leaves_nothing_in_doubt_once_it_is_vouched_for() {
     let mut lost = Lost::after_writes(1);
     lost.upload_all();
