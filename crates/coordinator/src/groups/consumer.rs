@@ -337,9 +337,14 @@ impl Consumer {
         Some(|partition| profile.has_held(partition, profile.epoch) || self.is_aside(partition))
     }
 
-    /// Whether its topic is known to be one that no member reads, so that it has no other owner.
+    /// Whether its topic is one that no member reads, so that it has no other owner.
     fn is_aside(&self, partition: PartitionId) -> bool {
-        self.resolver.is_unread(partition.topic)
+        let topic =
+            PartitionId { index: 0, ..partition }..=PartitionId { index: u32::MAX, ..partition };
+        self.members.values().map(|member| &member.profile).all(|it| {
+            let held = it.assigned.range(topic.clone()).chain(it.revoking.range(topic.clone()));
+            it.target.range(topic.clone()).chain(held.map(|it| it.0)).next().is_none()
+        })
     }
 
     pub fn member_count(&self) -> usize {

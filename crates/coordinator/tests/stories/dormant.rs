@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hawser_coordinator::transactions::{Call, Filter, NEEDS_PROBE, Source};
+use hawser_coordinator::transactions::{Call, Filter, MAY_BE_LATE, Source};
 use hawser_coordinator::{Cursor, Machine, Reply, Transactions};
 use hawser_model::ProducerIdentity;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
@@ -170,5 +170,5 @@ fn a_dormant_id_still_trusts_the_connection_of_its_last_end() {
 
     let add = Call::Add { producer, partitions: Vec::new() };
     let answers = [2, 1].map(|on| call_on(&mut stage, Some(on), 0, add.clone()));
-    assert_eq!(answers, [Err(NEEDS_PROBE), Ok(producer)]);
+    assert_eq!(answers, [Err(MAY_BE_LATE), Ok(producer)]);
 }

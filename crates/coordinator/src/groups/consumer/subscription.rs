@@ -181,10 +181,6 @@ impl Resolver {
         &self.resolved[subscription]
     }
 
-    pub fn is_unread(&self, topic: TopicId) -> bool {
-        self.is_complete && !self.resolved.values().any(|it| it.contains(&topic))
-    }
-
     pub fn all_topics(&self) -> BTreeSet<TopicId> {
         self.resolved.values().flatten().copied().collect()
     }

@@ -278,10 +278,11 @@ fn shares(walk: &mut Walk, opener: Connection, scans: &Topic) -> Result<()> {
         with!(ShareFetchRequest { group_id: group(), member_id: member(), topics: vec![topic] })
     };
     walk.check(&reader, fetch)?;
-    // Each closes a session that is opened for it.
+    // Each closes a session that is opened for it. A member that had fetched here would have left this connection.
+    let member = || Some(name("another"));
     let opener = std::cell::RefCell::new(opener);
     walk.check(&reader, |_| {
-        opener.borrow_mut().call(&fetch(1), 1).unwrap();
+        opener.borrow_mut().call(&fetch(1).with_member_id(member()), 1).unwrap();
         let partition = with!(share_acknowledge_request::AcknowledgePartition {
             acknowledgement_batches: vec![Default::default()]
         });
