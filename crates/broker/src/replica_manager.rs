@@ -28,6 +28,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_mirror::calls::Run;
+use hawser_model::metadata::Origin;
 use hawser_model::{
     ClusterNow, Compaction, Instant, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
 };
@@ -365,13 +366,8 @@ impl ReplicaManager {
         before: Offset,
         settings: Compaction,
     ) {
-        let copy = self.replicas.get(replica_id).filter(|it| {
-            env.view
-                .cluster
-                .topic(it.replica.partition.topic)
-                .is_some_and(|it| it.mirrored().is_some())
-        });
-        let before = copy.map_or(before, |it| before.min(it.compacting.source_compacted));
+        let limit = self.replicas.get(replica_id).and_then(|it| compaction_limit(env.view, it));
+        let before = limit.map_or(before, |it| it.min(before));
         let (before, now) = (self.compactable_end(env.view, replica_id, before), env.view.now());
         let leading = self.replicas.as_leading(replica_id).filter(|it| {
             it.hosted.compacting.confirms_goal_until <= now
@@ -500,6 +496,15 @@ impl ReplicaManager {
         assert!(self.is_settled(), "the disks' writes would lack an unsettled replica's changes");
         self.disks.submit(env);
     }
+}
+
+/// For a mirror's copy. A forced promotion may hide the transactions beyond its cut, so they must replace no key yet.
+fn compaction_limit(view: &View, hosted: &Hosted) -> Option<Offset> {
+    let (id, limit) = (hosted.replica.partition, hosted.compacting.source_compacted);
+    let cut = view.cluster.topic(id.topic)?.mirrored()?.cuts.get(id.index as usize);
+    let heeds_cut = view.cluster.feature_level() >= Origin::DOUBTS_FROM
+        && hosted.replica.log.may_have_had_producers();
+    Some(if heeds_cut { limit.min(cut.map_or(Offset::ZERO, |it| it.from)) } else { limit })
 }
 
 fn peers(view: &View, feeds: &Feeds, pulls: &Pulls) -> BTreeSet<NodeId> {
