@@ -83,7 +83,8 @@ fn a_user_learns_no_name_that_it_has_no_right_to() -> Result<()> {
 
     admin.set_acls(&[on_cluster(Describe)], &[])?;
     assert_eq!(truck.call(&ListGroupsRequest::default(), 5)?.groups.len(), 3);
+    admin.set_acls(&[on_cluster(Describe), on_group(Read, "own"), on_topic(Read, "scans")], &[])?;
     let listed = run(&mut locked.hawser("truck", "group list"))?;
-    assert!(listed.contains("ours") && !listed.contains("secret"), "{listed}");
+    assert!(listed.contains("own") && !listed.contains("secret"), "{listed}");
     locked.finish()
 }
