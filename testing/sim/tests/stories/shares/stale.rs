@@ -83,3 +83,20 @@ fn a_leader_that_has_not_heard_of_the_topic_for_letters_confirms_no_rejection() 
     sim.run_for(seconds(1));
     assert_eq!(sim.consume(letters), ["bad"]);
 }
+
+/// See `journal/bugs/cut-off-coordinator-starts-a-group-by-old-configs.md`.
+#[test]
+#[should_panic(expected = "the job was skipped")]
+fn no_start_is_found_while_neither_the_leader_nor_the_coordinator_has_heard_of_the_configs() {
+    let (mut sim, jobs, mut truck) = depot(&[], &[]);
+    sim.write(&truck.pack("job"));
+    let mut ann = Worker::at(&mut sim, A, "ann", jobs);
+    let delay =
+        sim.hold(|it| [A, C].contains(&it.to) && matches!(it.message, Some(Message::ToBroker(_))));
+    configure_group(&mut sim, &[EARLIEST]);
+    ann.next.max_wait_ms = 100;
+    assert_eq!(ann.fetch(&mut sim, 9), Ok(vec![]));
+    sim.clear(delay);
+    sim.run_for(seconds(1));
+    assert_eq!(ann.drain(&mut sim), ["job"], "the job was skipped");
+}
