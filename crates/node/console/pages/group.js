@@ -55,7 +55,7 @@ export function view(state, name) {
     ),
     held.length > 0 && card({ title: "Open transactions ahead", name: "transactions" }, held),
     card({ title: "Lag", name: "lag" }, groupTable([group])),
-    card({ title: "Rebalances", name: "rebalances" }, answered(state, lagPath(group), (it) => rebalances(it.lag))),
+    card({ title: "Rebalances", name: "rebalances" }, answered(state, lagPath(group), rebalances)),
     card({ title: "Partitions", name: "partitions" }, answered(state, lagPath(group), rows)),
     card({ title: "Members", name: "members" }, answered(state, membersPath(group), memberTable)),
   ];
