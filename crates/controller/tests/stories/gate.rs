@@ -188,6 +188,39 @@ fn a_replica_that_cannot_reach_its_leader_is_replaced_after_the_grace() {
     assert_eq!(world.nodes(scans), [A, B, D]);
 }
 
+#[test]
+fn a_requested_replica_that_is_never_filled_keeps_no_partition_short() {
+    for is_cut_off in [true, false] {
+        let mut world = cluster(5, None);
+        let scans = world.create_partition(&[A, B, C]);
+        match is_cut_off {
+            true => [A, B].into_iter().for_each(|it| world.break_link(it, D)),
+            false => world.broker(D).lagging = true,
+        }
+        world.kill(C);
+        world.run_for(seconds(1));
+
+        world.operate(reassign(scans, &[A, B, D])).unwrap();
+        world.run_for(seconds(40));
+
+        assert_eq!(world.nodes(scans), [A, B, E]);
+    }
+}
+
+#[test]
+fn a_requested_move_to_a_broker_that_stays_cut_off_is_given_up() {
+    let mut world = cluster(4, None);
+    let scans = world.create_partition(&[A, B, C]);
+    [A, B, C].into_iter().for_each(|it| world.break_link(it, D));
+
+    world.operate(reassign(scans, &[A, B, D])).unwrap();
+    world.run_for(seconds(25));
+    assert_eq!(world.nodes(scans), [A, B, C, D]);
+    world.run_for(seconds(10));
+
+    assert_eq!(world.nodes(scans), [A, B, C]);
+}
+
 fn restart_as_laggard(world: &mut World, broker: NodeId) {
     world.kill(broker);
     world.broker(broker).lagging = true;

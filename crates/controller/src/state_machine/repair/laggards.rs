@@ -177,7 +177,8 @@ fn grace(pending: &PendingImage) -> Duration {
 }
 
 /// A replica that has records which its leader lacks must be kept. And where no replica can supply the
-/// records, another would fare no better. One that an operator has asked for may be throttled.
+/// records, another would fare no better. One that an operator has asked for may be throttled, unless
+/// its partition is short.
 fn is_laggard(
     pending: &PendingImage,
     progress: &ReplicaProgress,
@@ -191,7 +192,9 @@ fn is_laggard(
             .is_some_and(|it| pending.health(place(it)) == Health::Healthy)
         && partition.moving.as_ref().is_none_or(|it| {
             it.target.contains(&replica.id)
-                && (it.reason != MoveReason::Requested || it.original.contains(&replica.id))
+                && (it.reason != MoveReason::Requested
+                    || it.original.contains(&replica.id)
+                    || partition.is_under_replicated())
         })
         && progress.report(replica.id).is_none_or(|it| {
             !it.in_conflict

@@ -63,6 +63,9 @@ impl Targets {
                 && !replica.state.is_holder()
             || outages.out_for(pending, disk) >= NEW_REPLICA_GRACE
             || cut_off_for >= Some(NEW_REPLICA_GRACE);
-        (is_unfit && moving.reason != MoveReason::Requested).then_some(Failing::Unfit)
+        // A disk that is only cut off is fit, so it has no grace of its own.
+        let is_overdue = pending.settings().self_heal
+            && cut_off_for >= Some(pending.settings().repair_grace.max(NEW_REPLICA_GRACE));
+        (is_unfit && moving.reason != MoveReason::Requested || is_overdue).then_some(Failing::Unfit)
     }
 }
