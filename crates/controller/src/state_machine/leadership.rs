@@ -42,10 +42,12 @@ fn is_preferred_able(pending: &PendingImage, id: PartitionId) -> bool {
         && !is_preferred_slow(pending, id)
 }
 
-/// Whether broken links would keep the partition under min ISR if its preferred replica led.
+/// Whether broken links would keep the partition under min ISR, or shrink its ISR, if its preferred replica led.
 pub fn is_preferred_stranded(pending: &PendingImage, id: PartitionId) -> bool {
     let partition = pending.partition(id);
-    rules::is_stranded(partition, &rules::target(partition)[0], &pending.view(id))
+    let preferred = rules::target(partition)[0];
+    rules::is_stranded(partition, &preferred, &pending.view(id))
+        || partition.in_sync().any(|it| !pending.are_linked(preferred.node, it.node))
 }
 
 /// Whether the preferred replica's broker would turn away tokens that another in-sync one admits.

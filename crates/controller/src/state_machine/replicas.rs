@@ -1,6 +1,6 @@
 //! Handles what heartbeats say about single replicas: ISR proposals and election candidates.
 
-use hawser_model::metadata::{Partition, Replica};
+use hawser_model::metadata::{MoveReason, Partition, Replica, ReplicaState};
 use hawser_model::{NodeId, ReplicaId};
 use hawser_protocol::peer::control::{Candidate, Joiner, Proposal};
 
@@ -55,10 +55,27 @@ fn would_cost_a_copy(pending: &PendingImage, proposal: &Proposal, join: &[Replic
     };
     let in_sync = |it: &Partition| rules::brokers_in_sync(it.replicas.iter());
     let (ended, moving) = (settled(true), &pending.partition(id).moving);
+    let is_smaller =
+        || in_sync(&ended) < ended.replicas.len() && in_sync(&ended) < in_sync(&settled(false));
     moving.as_ref().is_some_and(|it| it.target != it.original)
         && ended.moving.is_none()
-        && in_sync(&ended) < ended.replicas.len()
-        && in_sync(&ended) < in_sync(&settled(false))
+        && (is_smaller() || trades_for_a_broken_link(pending, pending.partition(id), &ended))
+}
+
+/// Whether the controller's own move drops only good copies, for one that cannot reach another. A link is
+/// known only once it has been used, so the gate may not have seen that.
+fn trades_for_a_broken_link(pending: &PendingImage, before: &Partition, ended: &Partition) -> bool {
+    let mut dropped = before.replicas.iter().filter(|it| ended.replica(it.id).is_none());
+    let is_cut_off = |new: &Replica| {
+        before.is_newcomer(new.id)
+            && ended.in_sync().any(|it| !pending.are_linked(it.node, new.node))
+    };
+    before
+        .moving
+        .as_ref()
+        .is_some_and(|it| !matches!(it.reason, MoveReason::Requested | MoveReason::Repair))
+        && dropped.all(|it| it.state == ReplicaState::InSync)
+        && ended.replicas.iter().any(is_cut_off)
 }
 
 fn is_same_run(pending: &PendingImage, replica: &Replica, joiner: &Joiner) -> bool {

@@ -163,6 +163,35 @@ fn no_drain_puts_copies_on_both_ends_of_a_broken_link() {
 }
 
 #[test]
+fn a_drain_goes_back_if_its_target_turns_out_not_to_reach_a_follower() {
+    let mut world = cluster(4, None);
+    let scans = world.create_partition(&[A, B, C]);
+    world.broker(D).lagging = true;
+    world.operate(drain(C)).unwrap();
+    world.run_for(seconds(1));
+    world.break_link(B, D);
+    world.run_for(seconds(1));
+
+    world.broker(D).lagging = false;
+    world.settle();
+
+    assert_eq!(world.nodes(scans), [A, B, C]);
+    assert!(world.status().move_obstacles[0].contains("cannot reach"));
+}
+
+#[test]
+fn no_preferred_election_takes_a_replica_out_of_the_isr() {
+    let mut world = cluster(3, None);
+    let scans = world.create_partition(&[A, B, C]);
+    world.operate(reassign(scans, &[B, A, C])).unwrap();
+    world.break_link(B, C);
+
+    world.run_for(seconds(15));
+
+    assert_eq!((world.leader(scans), world.is_at_rest()), (Some(A), true));
+}
+
+#[test]
 fn a_requested_move_across_a_broken_link_is_given_up_and_costs_no_copy() {
     let mut world = cluster(4, None);
     let pair = world.create_partition(&[A, B]);
