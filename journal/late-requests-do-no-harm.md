@@ -24,7 +24,7 @@ Plain use now comes first. [The table](../docs/internals/edge-cases.md#late-requ
 | Does each deletion wait? | No. A finished wait clears the connection of all that came before it | A tool that deletes 100 topics one by one would take four minutes |
 | Does a commit wait that long? | No | A consumer that commits and closes without waiting would lose the commit |
 | Can a repeated refusal be felt? | Yes, so the controller stops at four copies | Without closing ahead, a repeat goes to the client's next old connection. With dozens of brokers that would outlast its retries. One refusal is too few, since a client leaves a copy on each connection that has stalled |
-| Java's admin client or its consumer? | Admin, if the connection has asked for metadata or has the default id `adminclient-N` | Both have one name and send the same commit. The consumer keeps a connection for its coordinator alone |
+| Java's admin client or its consumer? | Admin, if the connection has asked for metadata or has the default id `adminclient-N` | Both have one name and send the same commit. The consumer keeps a connection for its coordinator alone. A tester's admin client with an id of its own passed for a consumer, and its late reset took effect in 2 of 2 runs |
 | A request of several parts? | Never refused | Judging all parts first would take a new message. A part that is held up times out, which is true |
 | librdkafka's members? | Refused if a member has stored a later offset at another coordinator since | It closes a connection when its coordinator changes, so that is evidence. sarama keeps its connection, and must not be refused |
 

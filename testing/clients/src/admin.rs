@@ -112,7 +112,8 @@ impl Admin {
         let moves =
             ReassignableTopic::default().with_name(name(topic)).with_partitions(moves.collect());
         let request = AlterPartitionReassignmentsRequest::default().with_topics(vec![moves]);
-        let response = self.ask_any(0, &request)?;
+        // A broker that has just been paused refuses it, since it may have come meanwhile.
+        let response = retry(|| self.ask_any(0, &request))?;
         succeeded(response.error_code)?;
         response.responses[0].partitions.iter().try_for_each(|it| succeeded(it.error_code))?;
         retry(|| {
