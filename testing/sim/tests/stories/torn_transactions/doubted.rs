@@ -63,6 +63,10 @@ fn compaction_waits_for_a_transaction_that_is_torn_elsewhere_although_nobody_has
 
             compact(&mut sim, truck.scans);
 
+            if outcome == Abort {
+                // The checks go by its marker, which says that it was committed.
+                sim.checks.expect_loss_before(truck.scans, Offset::new(last));
+            }
             decide(&mut sim, outcome);
             sim.run_for(seconds(30));
             assert_shows(&mut sim, &truck, &[if outcome == Abort { earlier } else { torn }, last]);
