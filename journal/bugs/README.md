@@ -7,30 +7,47 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [Behind nginx, an abort makes KafkaJS lose and double records of the next transaction](abort-behind-nginx-makes-kafkajs-lose-records.md)
+- [Backfill stops at a gap that nobody can fill, so an unclean election gives up too much, or cannot be run](backfill-stops-at-a-gap-without-a-source.md)
 - [The device's budget misses a bound that the pacer before it kept](budget-misses-the-old-pacers-bounds.md)
+- [The chart often puts two controllers in one zone](chart-puts-two-controllers-in-one-zone.md)
 - [The fleet on cloud volumes once fell ten seconds behind](cloud-volumes-once-fell-ten-seconds-behind.md)
+- [After an unclean election, a compacted partition's replicas can differ for good](compacted-replicas-differ-after-a-loss.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
-- [The cluster's defaults escape the topic policy](defaults-escape-the-topic-policy.md)
+- [A group starts by its old configs if its coordinator has not heard of the new ones either](cut-off-coordinator-starts-a-group-by-old-configs.md)
+- [A topic that a mirror's source has deleted keeps a stale cut](deleted-source-topic-keeps-a-stale-cut.md)
+- [A short move can end before its broken link is found](drain-can-outrun-a-broken-link.md)
+- [An unclean election is demanded for a batch that the object store has, and calls it lost](election-calls-uploaded-records-lost.md)
 - [On slow disks, a transactional producer with short timeouts commits nothing](first-write-of-a-transaction-outlasts-its-client.md)
-- [A follower that has not heard of tiering tells its local start as the log's](follower-takes-a-local-start-for-the-logs.md)
+- [A coordinator's followers keep every deleted group](followers-keep-deleted-groups.md)
+- [A full disk with thousands of small partitions frees nothing](full-disk-with-many-partitions-frees-nothing.md)
 - [Full disks flap under a lasting flood, and leaders with them](full-disks-flap-under-a-flood.md)
+- [One team fills a coordinator for all by growing a topic](growing-a-topic-fills-the-coordinator.md)
 - [At a slow disk, a consumer whose requests time out can get nothing at all](impatient-consumer-starves-at-a-slow-disk.md)
+- [During an upgrade, commits wait for a slow disk's trial](old-leaders-wait-for-a-slow-new-replica.md)
+- [After an abort, transactions of sarama 1.45 and 1.46 fail](older-sarama-fails-transactions-after-an-abort.md)
+- [After a reversal, a pattern consumer reads the topic that was set aside](pattern-consumer-reads-a-replaced-topic.md)
+- [A probe's byte can crash KafkaJS](probe-crashes-kafkajs.md)
+- [An unforced promotion passes an idle copy that has lost records](promotion-passes-a-copy-that-lacks-records.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
+- [A restore doubts all history while a newly tiered topic is only partly uploaded](restore-doubts-all-during-a-first-upload.md)
 - [A restore from a read-only store waits, although the disks have room](restore-waits-at-a-read-only-store.md)
+- [A reversal gives a reader that has reconnected its whole history again](reversal-repeats-history-to-a-running-reader.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
-- [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
+- [Slowness that sets in on all links at once takes healthy replicas out of the ISRs](shared-slowness-takes-healthy-replicas-out.md)
 - [After very slow commits, the queue of writes stays long for over 30 s](slow-commits-leave-a-long-queue.md)
 - [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
+- [The status is healthy while the standby controllers cannot reach each other](standbys-that-cannot-talk-pass-for-healthy.md)
+- [A broken link between two followers goes unseen, and `may-stop` allows their leader's stop](unused-link-is-not-watched.md)
 
 ## Not fixed: no bug, or beyond any cure
 
-- [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
+- [An admin client can have to repeat a change just after a pause or a cut](admin-client-must-repeat-a-change.md)
 - [aiokafka's consumer hangs if it is stopped just after its coordinator has moved](aiokafka-cannot-stop-after-its-coordinator-has-moved.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
-- [A change of configs can fail another process's aiokafka admin client](closing-ahead-fails-another-aiokafka-admin.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [Two seeds of the crash model failed on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
@@ -38,7 +55,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [The simulator demanded the purge of a partition's last record](final-tombstone-counted-as-overdue.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
-- [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
 - [Java's producer can commit before it has sent its last records](java-commits-before-its-last-records.md)
 - [Java's new consumer loses its next subscription if it is fenced while leaving](java-consumer-loses-its-next-subscription.md)
@@ -68,15 +84,19 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again that one absent broker had committed after min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md)
 - [Writes with `acks=0` were dropped if their client exited](acks-0-writes-of-a-client-that-has-gone.md)
 - [Restored controllers used offsets again if the disks that should show an added broker were full or had been emptied](added-broker-leaves-no-trace.md)
+- [A topic that was created under a member was skipped if that member went](awaited-topic-is-skipped.md)
 - [A backfill that Kafka still kept was deleted at the promotion](backfill-from-kafka-expires-at-the-promotion.md)
 - [An unclean election gave up what was uploaded after the controllers' backup](backup-gives-up-uploaded-records.md)
 - [Controllers that were restored to a cluster's first moments took unmounted disks for new ones](backup-lists-a-founder-without-disks.md)
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
+- [The balancer made stock clients lose records, and hang](balancer-costs-stock-clients-records.md)
 - [Calling off a move discarded the only replica that knew of a commit](called-off-move-discards-a-witness.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
 - [A change of configs ended the sessions of share workers on the same machine](closing-ahead-ended-share-sessions.md)
+- [Closing ahead lost kafka-go's records, and cut franz-go's answers off](closing-ahead-loses-records-of-kafka-go.md)
 - [The guards against late requests made KafkaJS lose and double committed records](closures-make-kafkajs-lose-records.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
+- [Compaction passed a transaction that was hidden or in doubt, and a key lost its value](compaction-passes-an-undecided-transaction.md)
 - [KafkaJS's concurrent sends lost and doubled records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A consumer that has passed a skip misses the records that an unclean election brings back at its offsets](consumer-has-passed-a-late-holders-records.md)
 - [A copy compacted away records that its source kept](copy-compacts-before-its-source.md)
@@ -91,6 +111,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Replicas that were cut off together compacted by settings that had been changed](cut-off-replicas-compact-by-old-settings.md)
 - [Replicas that had each lost another uncommitted batch did not repair one another](damaged-replicas-do-not-repair-one-another.md)
 - [The way back lost a group's offsets to a dead member](dead-members-cost-a-group-its-offsets.md)
+- [The cluster's defaults escaped the topic policy](defaults-escape-the-topic-policy.md)
 - [A change that was delayed between broker and controller undid its connection's next one](delayed-link-undoes-a-connections-next-change.md)
 - [A deleted user deleted a topic through a broker that was cut off](deleted-user-acts-through-a-cut-off-broker.md)
 - [A controller that was deposed while suspended set a broker's time back, and its writes expired early if it then died](deposed-controller-sets-stamps-back.md)
@@ -121,6 +142,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A KafkaJS producer that came back from the archive lost and doubled records that had no key](kafkajs-loses-records-after-idling.md)
 - [An idempotent KafkaJS producer lost and doubled records after its topic was re-created](kafkajs-loses-records-in-a-re-created-topic.md)
 - [KafkaJS can lose or double a record if it sends at once after an abort](kafkajs-sends-at-once-after-an-abort.md)
+- [A fatal job took good jobs with it](last-attempt-does-not-go-alone.md)
 - [`hawser remove-broker` removed the last intact replica, if the others were severed](last-intact-replica-removed-beside-severed-ones.md)
 - [A late change passed a rival that had changed nothing](late-change-passes-a-rival-that-changed-nothing.md)
 - [Heartbeats that were read after a controller's restore let it fork the metadata](late-heartbeats-vouch-for-a-restored-controller.md)
@@ -128,12 +150,15 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A disk that was mounted after its broker had started was erased](late-mount-erased-the-disk.md)
 - [Two disks that were mounted late forked the metadata](late-mounts-fork-the-metadata.md)
 - [A late request of transactions v1 acted on the producer's next transaction](late-request-acts-on-next-transaction.md)
+- [A share group's late reset skipped jobs, and a late fetch freed held ones](late-requests-of-share-groups-pass.md)
 - [The loss of controllers' disks deleted or stranded records that were intact on three brokers](lost-controller-disks.md)
 - [A bad sector that held a disk's new key passed for a torn write, if the power failed just after the rise to level 3](lost-key-passes-for-a-torn-write.md)
 - [A lower replication factor dropped the replica from which a corrupt batch was being repaired](lower-replication-factor-drops-a-repairs-source.md)
 - [`hawser trust-clocks` deleted records that were seconds old by their timestamps and by right clocks](made-up-outage-overrules-timestamps.md)
 - [The copy of the metadata kept a full disk from freeing its journal](metadata-copy-jams-a-full-disk.md)
 - [A mirror deleted a share group's dead-letter topic from its configs](mirror-takes-a-groups-dead-letters-away.md)
+- [A mirror took a start that Kafka could not tell for a deletion, and another kind of group for a successor](mirror-takes-an-untold-start-for-a-deletion.md)
+- [A move between a leader's disks lost, doubled and reordered records, and freed held jobs](move-between-disks-harms-clients.md)
 - [A waiting move dropped the last intact replica](move-drops-last-intact-replica.md)
 - [Asking for a move to fewer replicas let one replica of three acknowledge writes](move-lowers-min-isr-at-once.md)
 - [A consumer that had moved early skipped records once the source forgot its group](moved-consumer-loses-its-offsets.md)
@@ -145,6 +170,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A user could fence another's producer, or have its record acknowledged and dropped](one-user-harms-anothers-producer.md)
 - [Unreadable sectors were tried again in only 100 places of a replica](only-some-bad-sectors-are-tried-again.md)
 - [A confirmed outage deleted records that were young by their timestamps, if their stamp had lain in the future](outage-overrules-a-future-stamps-dates.md)
+- [One producer's timeout closed its partition to all](overdue-write-closes-its-partition.md)
 - [A paused broker made changes that their clients had abandoned](paused-broker-makes-abandoned-changes.md)
 - [Requests on one connection took effect out of order](pipelined-requests-change-places.md)
 - [Offsets expired early if a busy coordinator was replaced just after their topic's subscriber had left](postponed-epoch-expires-offsets-early.md)
@@ -154,6 +180,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An unforced promotion passed a topic that the mirror's user could not see](promotion-passes-a-hidden-topic.md)
 - [An unforced promotion lost what Kafka had acknowledged under `min.insync.replicas`](promotion-passes-a-kafka-under-min-isr.md)
 - [An unforced promotion passed groups that it could not see](promotion-passes-unseen-groups.md)
+- [A promotion skipped the jobs of a partition that was added at Kafka](promotion-skips-an-added-partition.md)
 - [Raising min ISR after a salvage let a released replica lead, with no loss accepted](raised-min-isr-hides-a-forgotten-isr.md)
 - [Batches stayed missing although their sector could be read again](readable-again-sector-stays-a-gap.md)
 - [A sector of the journal that worked again was not read if its file's index was rebuilt meanwhile](rebuilt-index-forgets-a-bad-sector.md)
@@ -164,6 +191,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A recovery forgot drains, an operator's placements, and that a standalone topic was to gain copies](recovery-forgets-drains-and-placements.md)
 - [`hawser controller recover` passed over the newest copy at hand](recovery-passes-over-a-copy-at-hand.md)
 - [After damage to the journal, recovery removed the segments that the lost part had named](recovery-removed-unnamed-segments.md)
+- [A refused admin request was carried out in part, and then repeated whole](refused-request-is-carried-out-in-part.md)
 - [A copy of a cluster that first ran `f8a60b92` deleted the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
 - [`remove-broker` removed the only complete replica, if a released one had once reported another gap](released-replicas-report-hides-a-gap.md)
 - [`remove-broker` removed the only complete replica, and the status advised that as no loss](removal-ignores-the-gaps-of-others.md)
@@ -185,6 +213,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A returning replica was cut if it had not noted that its further records were committed](returning-replica-cut-unseen.md)
 - [`mirror reverse` deleted acknowledged records that it had not listed](reversal-deletes-unlisted-records.md)
 - [`mirror reverse --accept-loss` deleted more than its plan had shown](reversal-gives-up-more-than-its-plan.md)
+- [A reversal lost tombstones, the site's own configs, and a topic's protection](reversal-loses-tombstones-configs-and-protection.md)
 - [A reversal could miss a fork if both histories were written within 2 s of starting from one backup](reversal-misses-a-fork-at-a-start.md)
 - [A reversal did not list a transaction that the promotion had aborted](reversal-omits-an-aborted-transaction.md)
 - [A reversal deleted an unlisted record of a restored site that had written its last record again](reversal-trusts-a-repeated-last-record.md)
@@ -194,6 +223,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A salvage did not wait for an unreadable disk that had the last copy of a change](salvage-passes-over-the-last-copy.md)
 - [Records expired early if the controllers were restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
 - [A setting that was acknowledged on full disks was undone, and records were deleted by the old one](setting-acknowledged-on-full-disks-is-undone.md)
+- [A leader that was cut off started a group by its old configs](share-leader-goes-by-old-configs.md)
 - [Restored controllers skip the records of a late holder that went on alone](skip-gives-up-a-lone-holders-records.md)
 - [A damaged replica from before a purge of tombstones discards its old records before it has their replacements](stale-replica-discards-before-it-has-the-replacement.md)
 - [A replica from before a purge of tombstones discarded the only intact copy of a batch](stale-replica-discards-for-a-damaged-source.md)
@@ -210,6 +240,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`elect-unclean --accept-loss` accepted whatever the loss was by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
 - [An unclean election chose a log that corruption had cut short over one that had the acknowledged record](unclean-election-prefers-a-cut-log.md)
 - [`elect-unclean` gave up an acknowledged record for a later leader's unacknowledged ones](uncommitted-batches-outweigh-a-skip.md)
+- [Other clients' unread answers used up a job's attempts](unread-answers-use-up-attempts.md)
 - [One sector that could not be read failed its whole disk at every opening](unreadable-sector-failed-its-disk.md)
 - [Records left all disks for a copy of the store that only one broker had, and a purge there counted as done](uploads-go-to-one-brokers-store.md)
 - [KafkaJS's next write crossed the closure at an abort, and its retry lost records](write-crosses-the-closure-at-an-abort.md)
@@ -220,8 +251,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An abandoned grant undid a later revocation](abandoned-grant-undoes-a-revocation.md)
 - [The audit log missed some denials and changes, and did not count all that it dropped](audit-log-has-holes.md)
 - [Changing a stolen password left the thief connected](changed-password-leaves-the-thief.md)
+- [The console's list of groups named members of a group that its user is denied](console-names-members-of-a-denied-group.md)
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
 - [A controller served users who had been deleted, or who belonged to a dropped history](cut-off-controller-serves-a-deleted-user.md)
+- [Dead letters took no right to write, and no quota](dead-letters-need-no-right.md)
 - [A deleted user could finish a half-done login over HTTP, at any later time](deleted-user-finishes-a-login.md)
 - [A deleted user went on working behind a firewall that rejects connections, and at any cut-off node's console](deleted-user-works-behind-a-rejecting-firewall.md)
 - [A denied change of a mirror left no denial in the audit log](denied-change-of-a-mirror-is-not-logged.md)
@@ -239,8 +272,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A mirror's password lay readable on every node's disk, also after the mirror's deletion](mirrors-password-lies-on-every-disk.md)
 - [Without a node secret, a mirror's password and key were readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
 - [A revocation was acknowledged although most brokers were cut off, and went on serving the user](most-brokers-miss-a-revocation.md)
+- [A rule for certificates gave another name than in Kafka](name-rule-gives-another-user.md)
 - [Guesses at the node secret were answered without limit](node-secret-is-guessed-without-limit.md)
 - [A broker that was cut off could serve a revoked user for 10 s, if other brokers' old reports reached it late](old-reports-renew-the-access-lease.md)
+- [One user could take all of a broker's share sessions](one-user-takes-all-share-sessions.md)
 - [Beside listeners with logins, the clients of an open one were super users](open-listener-makes-super-users.md)
 - [A node without logins served strangers until it had the metadata, although the cluster had ACLs](open-node-without-metadata-serves-strangers.md)
 - [A producer from before logins, or before feature level 3, could be fenced by another user](producer-from-before-logins-is-fenced.md)
@@ -274,6 +309,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser status` says that a replica with nothing but its skip keeps acknowledged records, if two branches of the metadata had both skipped](bare-skip-passes-for-records.md)
 - [An aborted record was exposed if its sector was read again just after an unclean election](batch-read-again-after-its-election-is-exposed.md)
 - [A broken mirror looked healthy](broken-mirror-looks-healthy.md)
+- [The chart's disruption budget forgot the fourth node](budget-forgets-the-fourth-node.md)
 - [A busy partition's copy never expired anything](busy-copy-never-expires.md)
 - [`hawser node --check` passed a disk that it had not read](check-passes-a-hung-disk.md)
 - [`hawser cluster down` in a copy of a folder stopped the original](cluster-down-in-a-copy.md)
@@ -284,6 +320,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A commit was acknowledged and then aborted, if its coordinator had lost a part of its transaction](commit-is-granted-for-a-forgotten-transaction.md)
 - [The runbook's last commit showed a part of the transaction that had just been aborted](commit-of-the-rest-shows-an-aborted-part.md)
 - [A torn transaction is shown in part if compaction has left a hole among its batches](compacted-hole-hides-a-torn-transaction.md)
+- [Offsets that compaction had emptied stalled librdkafka, and got dead letters](compacted-offsets-are-acquired.md)
 - [A topic config read back changed](config-reads-back-changed.md)
 - [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
 - [The console said that a topic beyond the largest 500 did not exist](console-denies-small-topics.md)
@@ -324,7 +361,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
 - [A move that was ending was shown as stalled, with no reason](ending-move-is-called-stalled.md)
 - [After a producer's expiry its retry was stored twice, and its fenced epoch wrote](expired-producer-forgotten.md)
+- [A replaced static member was told EOF, and had its successor disconnected](fenced-static-member-disconnects-its-successor.md)
 - [A flipped bit in one frame's header hid other batches from a salvage](flipped-bit-hides-batches-from-a-salvage.md)
+- [A follower that has not heard of tiering tells its local start as the log's](follower-takes-a-local-start-for-the-logs.md)
+- [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition](forgotten-commit-counts-as-aborted.md)
 - [A commit that its coordinator had lost was aborted in the partitions that its markers had not reached](forgotten-commit-ends-in-two-ways.md)
 - [A restore took a folder whose purge was forgotten for a live topic](forgotten-purge-leaves-a-namesake.md)
@@ -353,6 +393,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a compacted topic, KafkaJS was shown aborted records and missed committed ones](kafkajs-sees-aborted-records.md)
 - [A retry was refused as out of order, by a search that was older than a truncation](kept-search-outlives-a-truncation.md)
 - [`hawser transaction list` said "unknown" of outcomes that the coordinator had](known-outcome-is-listed-as-unknown.md)
+- [A late add opened a transaction at a coordinator that had returned](late-add-passes-a-coordinator-that-has-returned.md)
 - [A late OffsetCommit undid a rewind, if it was sent to a broker that later became the coordinator](late-commit-undoes-a-rewind.md)
 - [A late OffsetCommit undid a transaction's offset, or a deletion](late-commit-undoes-a-transaction-or-a-deletion.md)
 - [Late commits on a closed connection took effect, if the first did not go back](late-commits-that-go-forward.md)
@@ -374,6 +415,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A lost page of the producers' archive could double a batch, or let a fenced epoch write](lost-page-lets-a-first-batch-in.md)
 - [Restored controllers used offsets again, depending on the order in which an emptied holder and the others came back](lost-rival-is-forgotten-early.md)
 - [A producer whose transactional id was lost altogether was not fenced](lost-transactional-id-is-not-fenced.md)
+- [`may-stop` and `/ready?in-sync` allowed stops that caused an outage](may-stop-allows-an-outage.md)
 - [A twin that a full disk had given up was logged as corruption](missing-twin-called-corruption.md)
 - [The status blamed the network for a move whose source had not answered for seconds](move-blames-the-network-by-an-old-reply.md)
 - [A mirror that was created anew could keep a denial that its source lifted](new-mirror-keeps-a-lifted-denial.md)
@@ -382,6 +424,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
 - [A retry whose original had left memory got another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
 - [A retry from before the last five batches was refused, although the batch was stored](old-retry-not-recognised.md)
+- [One file made a bare mount point a new disk, and `hawser init` wrote one](one-file-makes-a-bare-mount-point-a-disk.md)
 - [An unclean election hid at most 1,000 torn transactions of a partition](only-a-thousand-torn-transactions-are-hidden.md)
 - [`hawser elect-unclean` counted too few lost records if two branches of the metadata had both skipped](other-branchs-skip-hides-lost-records.md)
 - [A look that had begun for one mirror changed the next mirror of that name](outdated-look-changes-the-next-mirror.md)
@@ -391,18 +434,23 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [While a transaction was open, `consume` and `group reset` used another offset than the one asked for](positions-stop-at-an-open-transaction.md)
 - [KafkaJS's aborted write passed the probe, and joined the next transaction](probe-passes-an-aborted-write.md)
 - [In a re-created topic, transactions took 5 s, an abort killed librdkafka, and a batch passed the first](probes-harm-producers-in-a-re-created-topic.md)
+- [`hawser produce` misread a file from Windows](produce-misreads-a-file-from-windows.md)
 - [A producer whose archived state every replica had lost was believed](producer-without-a-trace-is-believed.md)
 - [A restore that had been promoted halfway was called whole](promoted-restore-is-called-whole.md)
 - [A move from Kafka left share groups behind without a word](promotion-leaves-share-groups-unnamed.md)
 - [A promotion did not say all that may be missing](promotion-understates-its-loss.md)
 - [Behind a proxy that hid a closure, some clients' late requests passed the probe](proxy-answers-the-probe.md)
+- [A quota turned accepted jobs into dead letters](quota-turns-jobs-into-dead-letters.md)
 - [The status promised a rebuild that could not happen](rebuild-promised-with-nowhere-to-go.md)
 - [A transaction counted as aborted if its marker was lost together with the producer state](rebuilt-state-aborts-an-unmarked-transaction.md)
 - [Restored controllers used offsets again once an absent holder was removed](removed-rival-leaves-no-skip.md)
 - [An unclean election exposed an aborted record that had been repaired while the producer state was rebuilt](repair-behind-the-scan-exposes-aborted-records.md)
+- [An acceptance that was reported as refused took effect](repeated-acknowledgement-is-refused.md)
 - [Deleted topics came back, because a repeated request was applied twice](repeated-request-is-applied-twice.md)
 - [Repeats before a move vouched for a late EndTxn after it](repeats-before-a-move-vouch-for-a-late-end.md)
+- [The manual's reset of a new share group locked its workers out](reset-makes-a-consumer-group.md)
 - [`hawser group reset --to TIME` could pass a record that was dated after that time](reset-to-a-time-passes-a-record.md)
+- [A restore tore transactions after an outage of the controllers, and across topics](restore-believes-late-stamps.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [A restore lacked the partitions that an idle topic had gained](restore-lacks-added-partitions.md)
 - [A restore brought back deleted records or replaced configs, or refused a sound store](restore-misjudges-the-last-manifest.md)
@@ -426,16 +474,19 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Setting the same password again called it wrong in logins that were under way](same-password-is-called-wrong.md)
 - [sarama was told for good that its offsets were unstable](sarama-is-told-that-offsets-are-unstable.md)
 - [Brokers passed on the answers of a second cluster](second-cluster-answers.md)
+- [The second of two late commits set an offset back at a coordinator that had returned](second-late-commit-sets-an-offset-back.md)
 - [A second restore gave two producers one id](second-restore-hides-committed-records.md)
 - [The second retry of a given-up batch was refused, although the first had stored it](second-retry-of-a-given-up-batch-refused.md)
 - [A second reversal dropped the first one's groups](second-reversal-drops-groups.md)
 - [A crash just after an unclean election left transactions open for good](second-skip-leaves-transactions-open.md)
 - [After two skips in a coordinator's log, the next transaction decided one whose record the second had lost](second-skip-reuses-a-serial.md)
 - [A second mirror of the same name reported the first one's topics as missing](second-wave-reports-a-false-loss.md)
+- [A leader did not learn of a reset or a deletion, nor a new coordinator of its locks](share-leader-misses-resets.md)
 - [Restored controllers skipped the records of a late holder whose new follower was emptied or absent](skip-gives-up-a-late-holders-records.md)
 - [A committed transaction was aborted in a partition that had lost its marker and five later aborts](skipped-commit-takes-a-later-abort.md)
 - [After a skip that lost records, a transaction could take the next one's outcome](skipped-marker-joins-two-transactions.md)
 - [An unclean election counted skipped offsets as records](skipped-offsets-counted-as-records.md)
+- [A planned change of leader doubled records if commits were slow](slow-hand-over-doubles-records.md)
 - [Two damaged replicas do not repair one another if one has purged tombstones beyond where the other has been compacted](stale-and-purged-replicas-do-not-repair-one-another.md)
 - [A broker without its lease called the right password wrong](stale-broker-calls-a-right-password-wrong.md)
 - [A stand-in marker committed a transaction whose record an unclean election had lost](stand-in-commits-a-lost-transaction.md)
@@ -446,6 +497,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A consumer that had never committed showed a lag of 0](stuck-new-group-shows-no-lag.md)
 - [A commit was acknowledged and aborted, if its coordinator had lost a part of its transaction and no leader showed that in time](survey-misses-a-forgotten-transaction.md)
 - [After an unclean election, turning tiering off and on set the earliest offset back](tiering-again-after-a-loss.md)
+- [A timely commit was refused as late, and sarama dropped it in silence](timely-commit-is-refused-as-late.md)
 - [A topic's page said that every replica was in sync, above one that was moving in](topic-page-hides-its-move.md)
 - [A transaction of which a batch was given up was shown if its commit had no marker yet, or if lost headers left doubt](torn-transaction-is-not-always-hidden.md)
 - [A transaction that an unclean election tore kept its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
@@ -485,6 +537,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [aiokafka is refused for good after a write that its user was denied](aiokafka-refused-after-a-denial.md)
 - [aiokafka was refused for good if the leader changed right after a batch that was too large](aiokafka-refused-after-change-of-leader.md)
 - [aiokafka was refused for good after a batch that was too large](aiokafka-refused-for-good.md)
+- [Another team's group broke `hawser group list`](another-teams-group-breaks-group-list.md)
+- [A new replica of a partition with 12 million producers took 72 s to start](archive-is-sent-a-page-a-tick.md)
 - [After a billion archived producers, a broker's fullest partitions took no new ones](archived-producers-fill-their-budget.md)
 - [A move did not end while producers were archived more often than their state could be sent](archiving-restarts-a-jump-for-ever.md)
 - [A backfill crawled through offsets that compaction had emptied](backfill-crawls-through-removed-offsets.md)
@@ -511,9 +565,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a saturated disk, checkpoints starved repairs and moves](checkpoints-starve-a-repair.md)
 - [A clean restart of the cluster skipped offsets, if one replica had been released while it stopped](clean-restart-skips-beside-a-released-replica.md)
 - [Client ids escaped a coordinator's memory budget](client-ids-escape-the-budget.md)
+- [A change of configs can fail another process's aiokafka admin client](closing-ahead-fails-another-aiokafka-admin.md)
 - [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)
 - [The guard against late commits dropped timely ones](closures-drop-timely-commits.md)
 - [Two batches with one fingerprint crashed every broker](colliding-retry-kills-brokers.md)
+- [Over TLS, a command died without a word after a broker's restart](command-dies-at-a-failover-over-tls.md)
+- [Promotions, restores and reversals failed at ordinary sizes](commands-for-a-disaster-outgrow-their-requests.md)
 - [A commit of every offset read was refused whole during a revocation](commit-is-refused-whole-at-a-revocation.md)
 - [Each pass of compaction put off the expiry of records that were stamped in the future](compaction-puts-off-expiry.md)
 - [A replica that had every record was not elected](complete-replica-not-elected.md)
@@ -539,6 +596,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker's restart or death could hang librdkafka's transactions and consumers](dead-broker-leaves-metadata-at-once.md)
 - [A dead broker that was listed under a live one's address hung kcat](dead-broker-under-a-live-address.md)
 - [The dead letter of a large record stopped its share group](dead-letter-outgrew-its-topic.md)
+- [Dead letters of large compressed jobs stopped the cluster](dead-letters-stop-the-brokers.md)
 - [A dead group member stayed while coordinators kept changing](dead-member-outlives-coordinator-changes.md)
 - [A broker that stopped hearing the active controller just as it registered stayed out](deaf-broker-keeps-registering.md)
 - [Requests that waited took far more memory than they were charged for](decoded-requests-escape-the-budget.md)
@@ -561,8 +619,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Changes of users and ACLs timed out while most brokers were down, once the active controller had changed](ended-brokers-hold-up-access-changes.md)
 - [A process aborted if it exited while a thread began its first TLS handshake](exit-aborts-during-a-handshake.md)
 - [A client that feigned a saturated link kept new producers out](feigned-jam.md)
+- [A Fetch that named no partition waited](fetch-of-no-partitions-waits.md)
 - [After a move of a compacted partition, consumers read nothing from it](fetch-stuck-in-removed-offsets.md)
 - [Four clients together could keep all others' large requests waiting](few-clients-take-the-request-budget.md)
+- [KafkaJS's first `sendOffsets` failed on a new cluster](first-offsets-of-kafkajs-fail.md)
 - [A consumer of @platformatic/kafka died at a change of leader](follower-refused-a-fetch-without-a-rack.md)
 - [After a salvage a leader ignored one broker for good](follower-with-a-lower-epoch-is-ignored.md)
 - [After a salvage a leader ignored a broker that had been given its old epoch again](follower-with-the-same-epoch-is-ignored.md)
@@ -601,7 +661,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A disk that hung while it was opened could not be replaced without another restart](hung-opening-cannot-be-replaced.md)
 - [A share that hung took ever more of a broker's memory](hung-share-fills-memory.md)
 - [A nearly empty coordinator refused everybody as full](idle-coordinator-says-it-is-full.md)
+- [Idle members with a backlog starved other teams' share groups](idle-share-members-starve-others.md)
 - [Flink's exactly-once sink filled the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
+- [The container image could use no bucket](image-cannot-use-a-bucket.md)
 - [A client that gave up before its request's own timeout never heard how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [A client could create an internal topic beyond the limits, which nobody could delete](internal-topic-escapes-the-limits.md)
 - [`POST /admin` took a group's name that broke Java's admin client for everybody](json-takes-an-endless-group-name.md)
@@ -610,6 +672,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [kafka-python's admin client could not delete or alter a group's offsets](kafka-python-does-not-repeat-a-change-of-offsets.md)
 - [KafkaJS could not commit at a new coordinator that an earlier transaction had written to](kafkajs-cannot-commit-at-a-new-coordinator.md)
 - [KafkaJS's commit failed if its coordinator left a broker and returned to it](kafkajs-commit-fails-when-coordinator-returns.md)
+- [An idempotent KafkaJS producer failed every send for good](kafkajs-fails-every-send.md)
 - [KafkaJS could not send offsets after an abort or a change of coordinator](kafkajs-offsets-fail-after-an-abort.md)
 - [KafkaJS was refused for good after one failed send](kafkajs-refused-for-good.md)
 - [KafkaJS with a rack read nothing for five minutes after its follower had gone](kafkajs-stays-with-a-follower.md)
@@ -619,12 +682,15 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A large batch was never delivered in a busy fetch session](large-batch-starves-in-session.md)
 - [Creating one huge topic held up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [A record that its topic allowed got no answer if it was over `clients.max_request_bytes`](large-record-is-never-answered.md)
+- [A filling disk with four large replicas was never relieved](large-replicas-keep-a-disk-from-relief.md)
+- [On sectors over 4 KiB every disk failed](large-sectors-fail-every-disk.md)
 - [A broker exited on late metadata of a lost history, if that history's announcement of its term was late too](late-announcement-of-a-lost-term.md)
 - [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
 - [A broker exited when late metadata from before a restore of the controllers reached it](late-metadata-of-a-lost-history.md)
 - [A late mount left a node with two stores, and its controller did not start again](late-mount-makes-a-second-store.md)
 - [After a salvage, a late pull of a broker's last process kept its replicas out of sync for good](late-pull-ends-a-session-for-good.md)
 - [A partition waited for a command if a holder was lost just as the controllers recovered lost decisions](leader-is-lost-just-after-a-salvage.md)
+- [One user's leak of transactional ids closed another's connection](leaked-transactional-ids-push-out-others-barriers.md)
 - [After a pause, partitions of churning groups had no owner for a minute](leave-goes-to-a-former-coordinator.md)
 - [A broker that had lost the controllers kept naming itself as the coordinator](left-behind-broker-keeps-its-clients.md)
 - [On a slow disk, a search that was left over kept a later retry from ever being answered](left-over-search-holds-up-a-retry.md)
@@ -663,6 +729,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A move to a disk that was slower than the partition's writes never ended](move-to-slower-disk-never-ends.md)
 - [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)
 - [One AlterReplicaLogDirs hung the controllers for minutes](moves-between-disks-hang-the-controllers.md)
+- [Moves gave up good copies for ones on slow disks, across broken links, or in crowded racks](moves-give-up-good-copies.md)
+- [Drains, reassignments and throttles held up repairs, some for good](moves-hold-up-repairs.md)
 - [Links that were all too narrow emptied the ISRs](narrow-links-empty-the-isrs.md)
 - [A new cluster served clients before it could spare a controller](new-cluster-cannot-spare-a-controller.md)
 - [Amid a rolling upgrade, the new command line failed without naming the cause](new-command-line-fails-at-old-brokers.md)
@@ -722,12 +790,15 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Removing a dead broker after a blackout could hang librdkafka's transactions](removed-broker-hangs-librdkafka.md)
 - [After a move of a compacted partition, KafkaJS stalled and kafka-go read the log again and again](removed-offsets-stop-kafkajs.md)
 - [A renewed certificate cut each node off at its next restart](renewed-certificate-cut-off-the-nodes.md)
+- [A repair filled the surviving disks, and writes were refused](repair-fills-the-surviving-disks.md)
 - [The copy that refused writes waited for gave way to other programs](repair-gives-way-to-other-programs.md)
 - [A repair went to a broker that no other reached, and stayed there](repair-goes-to-an-unreachable-broker.md)
+- [Requested moves and drains ended elsewhere, or waited without a word](requested-moves-end-elsewhere-or-never.md)
 - [A slow disk was called stalled while it reserved space for its journal](reservation-passed-for-a-hang.md)
 - [A disk that hung among slow ones was found late](reservations-excuse-a-hung-disk.md)
 - [After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it](restarted-quorum-waits-for-a-dead-holder.md)
 - [A restore of more than the disks hold filled them](restore-fills-the-disks.md)
+- [A floor on partitions, or one stray object, refused every restore](restore-is-refused-needlessly.md)
 - [A restore's test killed its source before the last upload](restore-test-does-not-wait-for-the-last-upload.md)
 - [Restored controllers began a second history by finishing a change of voters](restored-controllers-finish-a-change-of-voters.md)
 - [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
@@ -755,8 +826,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A second salvage disowned the brokers that had seen the first](second-salvage-disowns-the-first.md)
 - [A second salvage waited for an operator, though a replica in sync had kept running](second-salvage-needs-a-dropped-replica.md)
 - [With logins on, `hawser resume` could not reach brokers that waited for it](secured-cluster-cannot-be-resumed.md)
+- [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [Share fetches escaped quotas](share-fetches-escaped-quotas.md)
+- [Describing or deleting share groups took gigabytes in one step](share-offsets-are-not-rationed.md)
 - [One seed in 500 with share groups failed](share-seeds-fail.md)
+- [Overload that all brokers shared moved hundreds of leaders](shared-overload-moves-leaders.md)
+- [Partitions stayed short beside a crashing broker, a lagging disk or a broken link](short-partitions-are-never-repaired.md)
 - [After one long suspension, each short one delayed all expiry by as long](short-suspensions-repeat-a-long-one.md)
 - [The simulator waited for a change of settings that a late blackout had lost](simulator-loses-its-last-request.md)
 - [The simulator overlooked a salvage if no broker had heard the last decision](simulator-overlooks-a-salvage.md)
@@ -767,7 +842,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [On a slow device, the journal did little but seal its files](slow-device-only-seals-journal-files.md)
 - [With one very slow disk, a broker's death stopped their common partitions for the whole repair grace](slow-disk-and-a-death-stop-writes.md)
+- [A slow disk was emptied, called well, and filled again](slow-disk-is-refilled-for-ever.md)
 - [A slow disk kept its leaders, was called healthy, and was never replaced](slow-disk-keeps-leading.md)
+- [A slow name server kept nodes from ever linking](slow-name-server-keeps-nodes-apart.md)
 - [One replica that compacted more slowly than the leader kept all from purging tombstones](slow-replica-starves-purges.md)
 - [The controllers passed the lead round while a broker received its first snapshot](slow-snapshot-passes-the-lead-round.md)
 - [A topic that was slow to compact held up the compaction of all others](slow-topic-delays-compaction.md)
@@ -785,6 +862,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The status said "Healthy" beside a failed disk that had never been opened](status-omits-a-disk-that-never-opened.md)
 - [The status said "Healthy" beside a new disk whose first opening hung](status-omits-a-disk-whose-opening-hangs.md)
 - [A command that was stopped and continued failed](stopped-command-fails.md)
+- [No alert showed that tiered records could not be read](store-outage-shows-in-no-alert.md)
 - [An odd answer to a bulk delete aborted the broker, and Amazon's Object Lock would refuse every put](stores-answer-aborts-the-broker.md)
 - [A stranger without a password stopped a broker's writes](stranger-stops-writes.md)
 - [Nothing expired after the cluster time had leapt ahead and then gone back](suspension-outlives-a-set-back-time.md)
@@ -815,6 +893,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` came to no conclusion while retention deleted quickly](verify-loses-a-race-with-retention.md)
 - [While the store was away, 16 waiting partitions starved a fetch's others](waiting-objects-starve-a-fetch.md)
 - [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
+- [A share consumer with `fetch.min.bytes` stopped its broker](waiting-share-fetch-is-quadratic.md)
 - [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
 - [On slow disks, a write waits for three group commits while the metadata changes](writes-wait-for-saves-behind-group-commits.md)
 - [On XFS a disk counted as full with hundreds of MiB free](xfs-is-full-with-free-space.md)
