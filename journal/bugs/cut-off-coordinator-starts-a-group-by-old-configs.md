@@ -4,7 +4,7 @@ Status: open
 
 **Found by** the model that fixed [the same for a leader alone](share-leader-goes-by-old-configs.md).
 
-**How it shows.** `share.auto.offset.reset=earliest` is confirmed through one broker, while the partition's leader and the group's coordinator are both cut off from the controllers. They may be one broker. A first fetch in that second or so starts the group at the end. A reset brings the jobs back.
+**How it shows.** `share.auto.offset.reset=earliest` is confirmed through one broker, while the partition's leader and the group's coordinator are both cut off from the controllers. In a cluster of three they must be one broker: with two of them cut off, the change of the config timed out. A first fetch in that second or so starts the group at the end. A reset brings the jobs back.
 
 **Cause.** The coordinator compares a leader's configs with its own metadata, and nothing shows that to be current.
 

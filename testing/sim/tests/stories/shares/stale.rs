@@ -88,11 +88,13 @@ fn a_leader_that_has_not_heard_of_the_topic_for_letters_confirms_no_rejection() 
 #[test]
 #[should_panic(expected = "the job was skipped")]
 fn no_start_is_found_while_neither_the_leader_nor_the_coordinator_has_heard_of_the_configs() {
-    let (mut sim, jobs, mut truck) = depot(&[], &[]);
-    sim.write(&truck.pack("job"));
-    let mut ann = Worker::at(&mut sim, A, "ann", jobs);
-    let delay =
-        sim.hold(|it| [A, C].contains(&it.to) && matches!(it.message, Some(Message::ToBroker(_))));
+    let (mut sim, ..) = depot(&[], &[]);
+    let jobs = sim.create_partition([C, A, B]);
+    subscribe(&mut sim, jobs, &[]);
+    assert_eq!([sim.leader(jobs), Some(coordinator(&sim))], [Some(C); 2]);
+    sim.write(&Parcel::plain(jobs, "job"));
+    let mut ann = Worker::at(&mut sim, C, "ann", jobs);
+    let delay = sim.hold(|it| it.to == C && matches!(it.message, Some(Message::ToBroker(_))));
     configure_group(&mut sim, &[EARLIEST]);
     ann.next.max_wait_ms = 100;
     assert_eq!(ann.fetch(&mut sim, 9), Ok(vec![]));
