@@ -48,6 +48,8 @@ pub struct Recorder {
 struct Open {
     id: Session,
     connection: u64,
+    /// A newer connection that had opened it before. The broker may have kept this opening out as late.
+    newer: Option<u64>,
     partitions: BTreeSet<Partition>,
     /// It was alive at this time or later.
     alive_at: Time,
@@ -135,11 +137,13 @@ impl Recorder {
         };
         let key = (group, member, broker);
         if epoch == OPENING_EPOCH && matches!(request, Request::Fetch(_)) {
+            let former = self.sessions.get(&key).map(|it| it.newer.unwrap_or(it.connection));
             self.close(&key, now);
             self.opened += 1;
             let open = Open {
                 id: Session(self.opened),
                 connection,
+                newer: former.filter(|&it| it > connection),
                 partitions: BTreeSet::new(),
                 alive_at: now,
             };
@@ -268,8 +272,8 @@ impl Recorder {
 
     /// The connection has closed, at this time if that is known. Answers may still be recorded.
     pub fn end_sessions(&mut self, connection: u64, at: Option<Time>) {
-        let ended =
-            Vec::from_iter(self.sessions.extract_if(.., |_, it| it.connection == connection));
+        let ends = |it: &Open| it.connection == connection || it.newer == Some(connection);
+        let ended = Vec::from_iter(self.sessions.extract_if(.., |_, it| ends(it)));
         for ((group, ..), open) in ended {
             self.note_closure(&group, open.id, at.unwrap_or(open.alive_at));
         }
