@@ -78,6 +78,8 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [What limits a copy](what-limits-a-copy.md)
 - [Placement, repair and balance](placement.md)
 - [Balancing by traffic](balance-by-traffic.md)
+- [One hand-over for every planned change of leader](hand-overs.md)
+- [One gate for all moves](one-gate-for-moves.md)
 
 ## Groups, transactions and compaction
 
@@ -96,6 +98,9 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Compaction on which copies cannot disagree](compaction.md)
 - [The members of share groups](share-membership.md)
 - [Share groups: delivery, its state, and dead letters](share-delivery.md)
+- [Guards against late requests that do no harm](late-requests-do-no-harm.md)
+- [Share groups: attempts, bounded steps and stale leaders](share-attempts-and-work.md)
+- [A forced promotion leaves in doubt what it cannot prove whole](promotions-in-doubt.md)
 
 ## Security
 
@@ -195,6 +200,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [The last fixes, share groups and the late features, tried by somebody who wrote none of them](outside-tries-of-the-last-fixes.md)
 - [The last check of feature level 6](last-check.md)
 - [What the fixes of feature level 5 cost](cost-of-level-5.md)
+- [What the fixes of feature level 7 cost](cost-of-level-7.md)
 - [Past runs of the checks](past-verification.md)
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)
 - [Bugs found by reading the code](bugs-review.md)
