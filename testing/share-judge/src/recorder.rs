@@ -48,8 +48,6 @@ pub struct Recorder {
 struct Open {
     id: Session,
     connection: u64,
-    /// A newer connection that had opened it before. The broker may have kept this opening out as late.
-    newer: Option<u64>,
     partitions: BTreeSet<Partition>,
     /// It was alive at this time or later.
     alive_at: Time,
@@ -58,6 +56,8 @@ struct Open {
 struct Sent {
     key: (String, String, i32),
     session: Option<Session>,
+    /// Its member has a session on a newer connection, so it counts only if it succeeds.
+    is_late_opening: bool,
     at: Time,
     fetched: BTreeSet<Partition>,
     kinds: BTreeMap<Partition, BTreeMap<i64, Kind>>,
@@ -136,21 +136,16 @@ impl Recorder {
             Request::Acknowledge(it) => named_in!(it),
         };
         let key = (group, member, broker);
-        if epoch == OPENING_EPOCH && matches!(request, Request::Fetch(_)) {
-            let former = self.sessions.get(&key).map(|it| it.newer.unwrap_or(it.connection));
-            self.close(&key, now);
-            self.opened += 1;
-            let open = Open {
-                id: Session(self.opened),
-                connection,
-                newer: former.filter(|&it| it > connection),
-                partitions: BTreeSet::new(),
-                alive_at: now,
-            };
-            self.sessions.insert(key.clone(), open);
+        let is_opening = epoch == OPENING_EPOCH && matches!(request, Request::Fetch(_));
+        let is_late_opening =
+            is_opening && self.sessions.get(&key).is_some_and(|it| it.connection > connection);
+        if is_opening && !is_late_opening {
+            self.open(&key, connection, now, BTreeSet::new());
         }
         let (mut session, mut fetched) = (None, BTreeSet::new());
-        if let Some(open) = self.sessions.get_mut(&key) {
+        if is_late_opening {
+            fetched.extend(kinds.keys());
+        } else if let Some(open) = self.sessions.get_mut(&key) {
             session = Some(open.id);
             if let Request::Fetch(it) = request {
                 open.partitions.extend(kinds.keys());
@@ -171,6 +166,7 @@ impl Recorder {
         self.unanswered.entry(connection).or_default().push_back(Sent {
             key,
             session,
+            is_late_opening,
             at: now,
             fetched,
             kinds,
@@ -179,12 +175,15 @@ impl Recorder {
 
     /// Call it after the response has come. It fails if that cannot be decoded.
     pub fn receive(&mut self, now: Time, connection: u64, response: &Response) -> Result<()> {
-        let sent = self
+        let mut sent = self
             .unanswered
             .entry(connection)
             .or_default()
             .pop_front()
             .context("nothing was asked")?;
+        if sent.is_late_opening && matches!(response, Response::Fetch(it) if it.error_code == 0) {
+            sent.session = Some(self.open(&sent.key, connection, sent.at, sent.fetched.clone()));
+        }
         let (mut codes, mut answers) = (BTreeMap::new(), BTreeMap::new());
         // Records may be acquired and released again before the answer leaves, which costs them an attempt.
         let mut may_hide_attempt = self.sessions.get(&sent.key).map(|it| it.id) != sent.session;
@@ -272,8 +271,8 @@ impl Recorder {
 
     /// The connection has closed, at this time if that is known. Answers may still be recorded.
     pub fn end_sessions(&mut self, connection: u64, at: Option<Time>) {
-        let ends = |it: &Open| it.connection == connection || it.newer == Some(connection);
-        let ended = Vec::from_iter(self.sessions.extract_if(.., |_, it| ends(it)));
+        let ended =
+            Vec::from_iter(self.sessions.extract_if(.., |_, it| it.connection == connection));
         for ((group, ..), open) in ended {
             self.note_closure(&group, open.id, at.unwrap_or(open.alive_at));
         }
@@ -282,6 +281,20 @@ impl Recorder {
     pub fn finish(mut self) -> History {
         Vec::from_iter(self.unanswered.keys().copied()).into_iter().for_each(|it| self.lose(it));
         self.history
+    }
+
+    fn open(
+        &mut self,
+        key: &(String, String, i32),
+        connection: u64,
+        now: Time,
+        partitions: BTreeSet<Partition>,
+    ) -> Session {
+        self.close(key, now);
+        self.opened += 1;
+        let id = Session(self.opened);
+        self.sessions.insert(key.clone(), Open { id, connection, partitions, alive_at: now });
+        id
     }
 
     fn close(&mut self, key: &(String, String, i32), now: Time) {
