@@ -24,6 +24,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Full disks flap under a lasting flood, and leaders with them](full-disks-flap-under-a-flood.md)
 - [One team fills a coordinator for all by growing a topic](growing-a-topic-fills-the-coordinator.md)
 - [At a slow disk, a consumer whose requests time out can get nothing at all](impatient-consumer-starves-at-a-slow-disk.md)
+- [Some producers still lose records when an operator moves a leader](kafkajs-loses-records-at-a-stop.md)
 - [During an upgrade, commits wait for a slow disk's trial](old-leaders-wait-for-a-slow-new-replica.md)
 - [After an abort, transactions of sarama 1.45 and 1.46 fail](older-sarama-fails-transactions-after-an-abort.md)
 - [After a reversal, a pattern consumer reads the topic that was set aside](pattern-consumer-reads-a-replaced-topic.md)
@@ -67,6 +68,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
 - [librdkafka's abort waits for a retry that it never sends](librdkafka-abort-waits-for-a-retry.md)
 - [librdkafka's consumer deadlocks if a blackout follows a change of leader](librdkafka-reader-deadlocks-at-a-blackout.md)
+- [A torture seed failed on librdkafka's report of a coordinator that was cut off](librdkafka-reports-a-cut-off-coordinator.md)
 - [A request that is over a limit closes its connection](oversized-request-closes-its-connection.md)
 - [A test's paused broker answered](paused-broker-answers.md)
 - [The second site's memory grew during an hour of torture](second-sites-memory-grows.md)
@@ -828,6 +830,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [With logins on, `hawser resume` could not reach brokers that waited for it](secured-cluster-cannot-be-resumed.md)
 - [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [Share fetches escaped quotas](share-fetches-escaped-quotas.md)
+- [The share judge moved a session to a connection whose opening was kept out](share-judge-follows-a-late-opening.md)
 - [Describing or deleting share groups took gigabytes in one step](share-offsets-are-not-rationed.md)
 - [One seed in 500 with share groups failed](share-seeds-fail.md)
 - [Overload that all brokers shared moved hundreds of leaders](shared-overload-moves-leaders.md)
