@@ -57,6 +57,16 @@ class Node:
             subprocess.run(init, stdout=log, stderr=log, check=False)
         return [program, "node", f"--config={config}"]
 
+    def stub(self, bench: str, disks: list[Path], partitions: int) -> list[str]:
+        """Returns the command that starts a stub in this broker's place."""
+        options = {"brokers": self.bootstrap(), "id": self.id, "partitions": partitions}
+        return [
+            bench,
+            "stub",
+            *(f"--{name}={it}" for name, it in options.items()),
+            *map(str, disks),
+        ]
+
     def sampler(self, pid_file: Path, *http: str) -> list[str]:
         peers = self.brokers if self.is_broker else self.controllers
         neighbour = peers[(peers.index(self.host) + 1) % len(peers)]

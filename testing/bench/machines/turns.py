@@ -24,6 +24,7 @@ from nodes import HTTP, Node, fill_page_cache, running, sleep_until
 
 CONTROLLERS = 3
 RETENTION_S = 45
+FLEET_PARTITIONS = 800
 # From a turn's start until the load's; beyond the measured part of each rate; after the last one.
 START_S, RATE_SLACK_S, END_S = 22, 4, 12
 KAFKA_CLUSTER_ID = "aGF3c2VyLXMtcml2YWwtMQ"
@@ -100,7 +101,7 @@ class Machine(Node):
 
     def node(self, turn: Turn, scratch: Path, log: IO[str]) -> list[str]:
         if turn.program == "stub":
-            return [self.bench, "stub", f"--brokers={self.bootstrap()}", f"--id={self.id}"]
+            return self.stub(self.bench, [self.data], FLEET_PARTITIONS)
         return (self.kafka if turn.is_kafka() else self.hawser)(turn, scratch, log)
 
     def watchers(self, turn: Turn, pid_file: Path) -> dict[str, list[str]]:

@@ -14,6 +14,7 @@ mod event;
 mod fetch;
 mod lane;
 mod ledger;
+mod legs;
 mod producer;
 mod reader;
 mod records;
@@ -56,6 +57,9 @@ use crate::team::Team;
 
 /// Microseconds, counted from the generator's start where they name a moment.
 pub type Micros = u64;
+
+/// The name of each thread that drives producers.
+pub const PRODUCERS_THREAD: &str = "producers";
 
 const SECOND: Micros = 1_000_000;
 /// The default of librdkafka, for a batch and for a request.
@@ -216,7 +220,11 @@ impl Generator {
                 readers.iter_mut().map(|it| scope.spawn(|| it.run(shared, blank(), stop)));
             let reading = Vec::from_iter(reading);
             let writing = workers.iter_mut().zip(&newcomers);
-            let writing = writing.map(|(it, new)| scope.spawn(|| Ok(it.run(shared, run, new)?)));
+            let writing = writing.map(|(it, new)| {
+                let thread = thread::Builder::new().name(PRODUCERS_THREAD.into());
+                let started = thread.spawn_scoped(scope, || Ok(it.run(shared, run, new)?));
+                started.expect("cannot start a thread")
+            });
             let writing = Vec::from_iter(writing);
             thread::sleep(plan.lead_in);
             let result = meanwhile(shared);

@@ -1,5 +1,6 @@
 //! Measures Hawser and Apache Kafka side by side. `docs/performance.md` has the results.
 
+mod account;
 mod admin;
 mod backfill;
 mod bad_day;
@@ -69,6 +70,8 @@ enum Benchmark {
     CardSum(card::Sum),
     /// How many events a second are acknowledged, how soon, and at what cost.
     Speed(speed::Speed),
+    /// Where the waits and the cores go under Tidewater's load, for each shape of cluster.
+    Account(account::Account),
     /// The rate and the CPU of many small loads of stock clients.
     Breadth(breadth::Breadth),
     /// How long writes wait when a broker or a disk fails under load.
@@ -93,7 +96,7 @@ enum Benchmark {
     Space(space::Space),
     /// Runs beside a broker on another machine, and tells --hosts what Linux counts there.
     Export(host::Export),
-    /// Stands in for a broker, but only forwards and answers, to find what the machines allow.
+    /// Stands in for a broker, but only forwards, fsyncs and answers, to find what the machines allow.
     Stub(stub::Stub),
     /// Draws the curves of several speed runs together.
     Plot(plot::Plot),
@@ -124,6 +127,7 @@ fn main() -> Result<()> {
         Benchmark::Card(card) => card.run(&out),
         Benchmark::CardSum(sum) => sum.run(&out),
         Benchmark::Speed(speed) => speed.run(&out),
+        Benchmark::Account(account) => account.run(&out),
         Benchmark::Breadth(breadth) => breadth.run(&out),
         Benchmark::Stalls(stalls) => stalls.run(&out),
         Benchmark::Restart(restart) => restart.run(&out),

@@ -18,6 +18,7 @@ use crate::admin::resolve;
 use crate::device::{CappedVolumes, Device};
 use crate::host::Host;
 use crate::load::Load;
+use crate::stub::Stubs;
 use crate::table::name_of;
 use crate::team::Team;
 use crate::{cores, page_cache, secure};
@@ -42,6 +43,8 @@ pub enum System {
     Kafka,
     /// Apache Kafka syncing every write, which is what Hawser promises.
     KafkaSynced,
+    /// A stand-in that only forwards, fsyncs and answers. It takes only calm loads.
+    Stub,
     /// Whatever runs at --bootstrap.
     Outside,
 }
@@ -68,7 +71,7 @@ pub struct RigOptions {
     /// A folder on the disk to measure. It is cleared of our data afterwards.
     #[arg(long, default_value = "target")]
     pub data: PathBuf,
-    /// Seconds of load before anything is measured [default: 10 for Hawser, else 40]
+    /// Seconds of load before anything is measured [default: 10 for Hawser and the stub, else 40]
     #[arg(long)]
     pub warm_up: Option<u64>,
     /// The memory that each of Kafka's brokers takes at its start.
@@ -100,6 +103,7 @@ pub struct Rig {
 enum Nodes {
     Hawser(Box<Cluster>),
     Kafka(Box<Kafka>),
+    Stubs(Stubs),
     Outside(String),
 }
 
@@ -111,7 +115,7 @@ impl RigOptions {
             System::Hawser | System::HawserSecure if self.binary.is_some() => Ok(()),
             System::Hawser | System::HawserSecure => hawser_harness::binary().map(drop),
             System::Kafka | System::KafkaSynced => hawser_stock::kafka_class_path().map(drop),
-            System::Outside => Ok(()),
+            System::Stub | System::Outside => Ok(()),
         })
     }
 
@@ -166,12 +170,13 @@ impl Rig {
             System::HawserSecure => Nodes::Hawser(secure::start(hawser()?, dir)?.into()),
             System::Kafka => Nodes::Kafka(kafka(&[])?.into()),
             System::KafkaSynced => Nodes::Kafka(kafka(SYNCED_KAFKA_SETTINGS)?.into()),
+            System::Stub => Nodes::Stubs(Stubs::start(load, &options.settings, dir)?),
             System::Outside => {
                 Nodes::Outside(options.bootstrap.clone().context("give --bootstrap")?)
             }
         };
-        let warm_up =
-            options.warm_up.unwrap_or(if matches!(nodes, Nodes::Hawser(_)) { 10 } else { 40 });
+        let is_native = matches!(nodes, Nodes::Hawser(_) | Nodes::Stubs(_));
+        let warm_up = options.warm_up.unwrap_or(if is_native { 10 } else { 40 });
         let hosts = options.hosts.iter().map(|it| resolve(it).map(Host::Remote));
         let (hosts, team) = (hosts.collect::<Result<_>>()?, Team::alone());
         let warm_up = Duration::from_secs(warm_up);
@@ -189,7 +194,7 @@ impl Rig {
     fn local_host(&self, broker: u32, dir: &Path) -> Result<Host> {
         let metrics = match &self.nodes {
             Nodes::Hawser(cluster) => Some(cluster.node(broker).http.clone()),
-            Nodes::Kafka(_) | Nodes::Outside(_) => None,
+            Nodes::Kafka(_) | Nodes::Stubs(_) | Nodes::Outside(_) => None,
         };
         Ok(Host::Local { folder: only_disk(broker, dir), pid: self.pid(broker)?, metrics })
     }
@@ -219,6 +224,7 @@ impl Rig {
         match &self.nodes {
             Nodes::Hawser(cluster) => cluster.bootstrap().into(),
             Nodes::Kafka(kafka) => kafka.bootstrap(),
+            Nodes::Stubs(stubs) => stubs.bootstrap.clone(),
             Nodes::Outside(bootstrap) => bootstrap.clone(),
         }
     }
@@ -228,6 +234,7 @@ impl Rig {
         match &self.nodes {
             Nodes::Hawser(cluster) => cluster.nodes().iter().map(|it| (it.id, it.pid)).collect(),
             Nodes::Kafka(kafka) => kafka.pids().collect(),
+            Nodes::Stubs(stubs) => stubs.pids(),
             Nodes::Outside(_) => Vec::new(),
         }
     }
@@ -262,6 +269,7 @@ impl Rig {
                 kafka.spawn_with(node, adjust)?;
                 kafka.wait_until_ready(node)
             }
+            Nodes::Stubs(_) => bail!("a stub cannot be restarted"),
             Nodes::Outside(_) => bail!("only a cluster that we started can be restarted"),
         }
     }
@@ -269,7 +277,7 @@ impl Rig {
     pub fn finish(self) -> Result<()> {
         match self.nodes {
             Nodes::Hawser(cluster) => cluster.finish(),
-            Nodes::Kafka(_) | Nodes::Outside(_) => Ok(()),
+            Nodes::Kafka(_) | Nodes::Stubs(_) | Nodes::Outside(_) => Ok(()),
         }
     }
 }

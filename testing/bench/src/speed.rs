@@ -205,7 +205,7 @@ impl Series {
 /// A rate near enough to what the system can take for a search to be short.
 fn modest_rate(system: System) -> f64 {
     match system {
-        System::Hawser | System::HawserSecure => 150_000.0,
+        System::Hawser | System::HawserSecure | System::Stub => 150_000.0,
         System::Kafka | System::Outside => 60_000.0,
         System::KafkaSynced => 2_400.0,
     }

@@ -19,6 +19,8 @@ pub const STOCK_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for readers that are only late, short enough for a run to fit on a disk.
 pub const SHORT_RETENTION: Duration = Duration::from_secs(15);
 pub const LONG_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// Under a third of a run, so that something expires in each third.
+pub const SEGMENT_AGE: Duration = Duration::from_secs(30);
 
 const LEAD_IN: Duration = Duration::from_secs(2);
 /// What is unsent by then has missed every limit anyway.

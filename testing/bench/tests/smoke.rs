@@ -1,5 +1,6 @@
 //! Keeps the benchmark working. It checks every event, and asserts nothing about speed.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::{fs, thread};
 
@@ -52,7 +53,7 @@ fn two_generators_share_a_topic_and_their_groups_commit_all_of_it() -> Result<()
 }
 
 #[test]
-fn stubs_hand_every_acknowledged_event_to_the_readers() -> Result<()> {
+fn stubs_store_three_copies_and_hand_every_acknowledged_event_to_the_readers() -> Result<()> {
     let (ports, out) = (Ports::reserve(3)?, tempfile::tempdir()?);
     let brokers = [0, 1, 2].map(|nth| format!("127.0.0.1:{}", ports.base() + nth)).join(",");
     let bench = || {
@@ -60,8 +61,12 @@ fn stubs_hand_every_acknowledged_event_to_the_readers() -> Result<()> {
         bench.current_dir(out.path()).args(["--out", "."]);
         bench
     };
-    let stub = |id| bench().args(["stub", "--partitions=100", id, "--brokers", &brokers]).spawn();
-    let stubs = [stub("--id=1")?, stub("--id=2")?, stub("--id=3")?];
+    let folders = |id: u32| [0, 1].map(|disk| out.path().join(format!("{id}-{disk}")));
+    let stub = |id: u32| {
+        let options = ["stub", "--partitions=100", "--id", &id.to_string(), "--brokers", &brokers];
+        bench().args(options).args(folders(id)).spawn()
+    };
+    let stubs = [stub(1)?, stub(2)?, stub(3)?];
 
     let speed = ["speed", "standard", "--rate=500", "--seconds=1", "--warm-up=0"];
     let printed = run(bench().args(speed).args(["--bootstrap", &brokers]));
@@ -70,6 +75,29 @@ fn stubs_hand_every_acknowledged_event_to_the_readers() -> Result<()> {
         stub.kill().and_then(|()| stub.wait())?;
     }
     assert!(printed?.lines().last().is_some_and(|line| line.starts_with("outside: ")));
+    let stored = |folder: PathBuf| {
+        let ring = fs::read(folder.join("stub.ring")).unwrap();
+        ring.into_iter().map(u64::from).sum::<u64>()
+    };
+    let sums = [1, 2, 3].map(|id| folders(id).map(stored));
+    assert!(sums.as_flattened().iter().all(|&it| it > 0), "a folder is unused: {sums:?}");
+    assert!(sums.iter().all(|it| it[0] + it[1] == sums[0][0] + sums[0][1]), "{sums:?}");
+    Ok(())
+}
+
+#[test]
+fn the_account_has_a_column_for_hawser_and_one_for_the_stub() -> Result<()> {
+    let out = tempfile::tempdir()?;
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_hawser-bench"));
+    bench.current_dir(out.path()).env("HAWSER_BIN", hawser_harness::binary()?);
+    bench.args(["account", "3x2", "--most-rate=300", "--seconds=2", "--warm-up=0"]);
+    let printed = run(bench.args(["--data", ".", "--out", "."]))?;
+
+    let row = |name| printed.lines().find(|line| line.contains(name)).unwrap_or_default();
+    assert_eq!(row("; peers").matches("; 2 |").count(), 2, "{printed}");
+    assert!(row("commit, mean").contains('.') && !printed.contains("NaN"), "{printed}");
+    assert!(!row("`producers` threads").is_empty(), "{printed}");
+    assert!(!row("3x2 stub: rate=").is_empty(), "{printed}");
     Ok(())
 }
 

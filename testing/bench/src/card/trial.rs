@@ -29,8 +29,6 @@ use crate::usage::Meter;
 /// The same for every system, so that each is measured on a log of the same age.
 const WARM_UP_SECONDS: u64 = 40;
 const FLOOD_WARM_UP_RATE: f64 = 100_000.0;
-/// Under a third of a run, so that something expires in each third.
-const SEGMENT_AGE: Duration = Duration::from_secs(30);
 const SEARCH_STEP_SECONDS: u64 = 10;
 /// How many rates a search tries at full length, each lower than the last.
 const LASTING_ATTEMPTS: usize = 5;
@@ -136,13 +134,12 @@ impl<'a> Trial<'a> {
         if let Disks::Capped(_) = self.row.disks {
             load.disks = 1;
         }
-        let fills_a_segment =
-            matches!(self.row.work, Work::Rate(rate) if load.fills_a_segment(rate, SEGMENT_AGE));
+        let fills_a_segment = matches!(self.row.work, Work::Rate(rate) if load.fills_a_segment(rate, traffic::SEGMENT_AGE));
         // Short segments cost Kafka much and are unlike its real use, so it has them only where
         // space is short.
         let is_roomy = self.row.disks == Disks::Shared;
         if !is_roomy || !fills_a_segment && !self.entrant.is_kafka() {
-            load.segment_age = Some(SEGMENT_AGE);
+            load.segment_age = Some(traffic::SEGMENT_AGE);
         }
         load
     }

@@ -93,9 +93,10 @@ impl Lane {
         self.events(producer, start, count)
     }
 
-    /// When the batch that a success would now complete was first due, and its size.
-    pub fn awaited(&self) -> Option<(Micros, usize)> {
-        Some((*self.due.front()?, *self.batches.front()?)).filter(|_| self.retry_at.is_none())
+    /// When each event was due, of the batch that a success would now complete.
+    pub fn awaited(&self) -> impl ExactSizeIterator<Item = Micros> {
+        let count = self.batches.front().filter(|_| self.retry_at.is_none());
+        self.due.range(..count.map_or(0, |&it| it)).copied()
     }
 
     /// Takes a success for the oldest batch in flight. If one before it failed, it will be sent

@@ -22,12 +22,15 @@ use rustc_hash::FxHashMap;
 use super::Micros;
 use super::context::{Context, LinkId};
 use super::lane::Lane;
+use super::legs::Trip;
 use super::records::{self, Sender};
 use super::socket::Socket;
 use super::straggler::{Setback, Straggler};
 use crate::wire;
 
 pub const MAX_IN_FLIGHT: usize = 5;
+/// The first seats are the busiest. Their share of the slowest events is counted.
+const BUSY_PRODUCERS: u32 = 10;
 const RETRY_BACKOFF: Micros = 100_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +53,8 @@ struct Link {
     socket: Option<Socket>,
     queue: Vec<u32>,
     in_flight: VecDeque<Sent>,
+    /// When it last came to have room in flight.
+    has_room_since: Micros,
     alarm: Option<Micros>,
     /// From a timeout until the broker answers again.
     silence: Option<Silence>,
@@ -71,6 +76,7 @@ impl Link {
 
 struct Sent {
     at: Micros,
+    had_room_since: Micros,
     partitions: Vec<u32>,
 }
 
@@ -167,7 +173,9 @@ impl Producer {
         let batches = self.take_batches(broker, context);
         let partitions: Vec<u32> = batches.iter().map(|batch| batch.index as u32).collect();
         if !partitions.is_empty() {
-            self.link(broker).in_flight.push_back(Sent { at: context.now, partitions });
+            // Many requests may be sent for one reading of the context's clock.
+            let (at, link) = (context.shared.clock.now(), self.link(broker));
+            link.in_flight.push_back(Sent { at, had_room_since: link.has_room_since, partitions });
         }
         self.schedule_queue(broker, context);
         if batches.is_empty() {
@@ -255,11 +263,15 @@ impl Producer {
             }
             let answer = wire::decode::<ProduceRequest>(frame)?;
             let answers = &answer.responses.first().context("an empty answer")?.partition_responses;
-            let sent = self.link(broker).in_flight.pop_front().context("an unasked answer")?;
-            for partition in sent.partitions {
+            let link = self.link(broker);
+            if link.in_flight.len() == MAX_IN_FLIGHT {
+                link.has_room_since = context.now;
+            }
+            let sent = link.in_flight.pop_front().context("an unasked answer")?;
+            for &partition in &sent.partitions {
                 let answer = answers.iter().find(|answer| answer.index == partition as i32);
                 if answer.is_some_and(|answer| answer.error_code == 0) {
-                    self.note_wait(broker, partition, sent.at, context);
+                    self.note_wait(broker, partition, &sent, context);
                 }
                 self.settle(broker, partition, answer, context);
             }
@@ -268,16 +280,24 @@ impl Producer {
         Ok(())
     }
 
-    fn note_wait(&self, broker: BrokerId, partition: u32, sent: Micros, context: &mut Context) {
+    fn note_wait(&self, broker: BrokerId, partition: u32, sent: &Sent, context: &mut Context) {
         let lane = &self.lanes[&partition];
-        let Some((due, batch_events)) = lane.awaited() else { return };
+        let Some(due) = lane.awaited().next() else { return };
+        let trip = Trip {
+            lingered: due + context.shared.batching.linger,
+            had_room: if lane.setbacks.is_empty() { sent.had_room_since } else { sent.at },
+            left: sent.at,
+            answered: context.now,
+            is_of_busy_producer: self.identity.number < BUSY_PRODUCERS,
+        };
+        lane.awaited().for_each(|due| context.tally.note_trip(due, &trip));
         context.tally.note_wait(due, context.now, || Straggler {
             producer: self.identity.number,
             topic: context.topic.to_string(),
             partition,
             broker: broker.0,
-            batch_events,
-            last_attempt: context.now - sent,
+            batch_events: lane.awaited().len(),
+            last_attempt: context.now - sent.at,
             setbacks: Setback::count(&lane.setbacks),
             ..Straggler::default()
         });

@@ -12,6 +12,7 @@ use hdrhistogram::Histogram;
 use kafka_protocol::messages::BrokerId;
 use serde::{Deserialize, Serialize};
 
+use super::legs::{Legs, Trip};
 use super::straggler::{LONG_WAIT, LongWaits, Setback, Straggler};
 use super::{Micros, SECOND};
 
@@ -27,6 +28,7 @@ pub struct Tally {
     minutes: Vec<BTreeMap<i32, Waits>>,
     /// From when an event was due until the generator noticed.
     pub lag: Waits,
+    pub legs: Legs,
     /// Sent within the window.
     pub requests: u64,
     /// Acknowledged within the window, whenever they were due.
@@ -66,6 +68,7 @@ impl Tally {
             minutes: vec![BTreeMap::new(); seconds.div_ceil(MINUTE_SECONDS)],
             window,
             lag: Waits::default(),
+            legs: Legs::default(),
             requests: 0,
             acknowledged: 0,
             worst_stall: 0,
@@ -95,6 +98,12 @@ impl Tally {
             second.ack.record(now - due);
             let minute = ((due - self.window.start) / SECOND) as usize / MINUTE_SECONDS;
             self.minutes[minute].entry(broker.0).or_default().record(now - due);
+        }
+    }
+
+    pub fn note_trip(&mut self, due: Micros, trip: &Trip) {
+        if self.window.contains(&due) {
+            self.legs.note(due, trip);
         }
     }
 
@@ -137,6 +146,7 @@ impl Tally {
             theirs.iter().for_each(|(&broker, waits)| ours.entry(broker).or_default().add(waits));
         }
         self.lag.add(&other.lag);
+        self.legs.add(&other.legs);
         self.requests += other.requests;
         self.acknowledged += other.acknowledged;
         self.worst_stall = self.worst_stall.max(other.worst_stall);
@@ -162,6 +172,20 @@ impl Tally {
             each.chain([minute.ack_ms(0.99)])
         });
         worst.fold(0.0, f64::max)
+    }
+
+    /// Of the slowest 1% of events, the greatest share that one second has, and that one broker has.
+    pub fn greatest_shares_of_slowest(&self) -> [f64; 2] {
+        let whole = Second::sum(&self.seconds).ack;
+        let p99 = whole.0.value_at_quantile(0.99);
+        let slowest = |waits: &Waits| waits.0.count_between(p99, Micros::MAX);
+        let mut brokers = BTreeMap::<_, u64>::new();
+        for (broker, waits) in self.minutes.iter().flatten() {
+            *brokers.entry(broker).or_default() += slowest(waits);
+        }
+        let greatest =
+            [self.seconds.iter().map(|it| slowest(&it.ack)).max(), brokers.into_values().max()];
+        greatest.map(|it| it.unwrap_or_default() as f64 / slowest(&whole) as f64)
     }
 
     fn second(&mut self, due: Micros) -> Option<&mut Second> {
