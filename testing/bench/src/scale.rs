@@ -22,6 +22,7 @@ use serde::Serialize;
 use tempfile::TempDir;
 
 use crate::load::Load;
+use crate::measurement::ACK_P99_LIMIT_MS;
 use crate::table::{Table, name_of, number, publish};
 use crate::usage::{Meter, proportional_mb};
 pub use growth::Growth;
@@ -52,9 +53,10 @@ pub struct Scale {
     /// Gives each producer this many partitions of its own. With 15, a broker leads 6,000.
     #[arg(long)]
     spread: Option<u32>,
-    /// Events a second for each broker.
-    #[arg(long, default_value_t = 400.0)]
-    rate_per_broker: f64,
+    /// Events a second for each broker. Several rates are offered in turn, until a p99 is twice
+    /// the limit of 100 ms.
+    #[arg(long, value_delimiter = ',', default_value = "400")]
+    rate_per_broker: Vec<f64>,
     /// How long each trouble is measured.
     #[arg(long, default_value_t = 8)]
     seconds: u64,
@@ -121,12 +123,19 @@ impl Scale {
         );
 
         // The first phase opens the connections, and is not shown.
-        self.phase(Trouble::Reconnect, &mut cluster, &mut parts)?;
+        self.phase(Trouble::Reconnect, self.rate_per_broker[0], &mut cluster, &mut parts)?;
         let mut all = Trouble::value_variants().to_vec();
         all.retain(|&it| it != Trouble::Zone);
         let troubles = if self.troubles.is_empty() { &all } else { &self.troubles };
-        let phases = troubles.iter().map(|&it| self.phase(it, &mut cluster, &mut parts));
-        let phases = phases.collect::<Result<_>>()?;
+        let mut phases: Vec<Phase> = Vec::new();
+        for &rate in &self.rate_per_broker {
+            if phases.iter().any(|it| it.seen.p99_ms > 2.0 * ACK_P99_LIMIT_MS) {
+                break;
+            }
+            for &trouble in troubles {
+                phases.push(self.phase(trouble, rate, &mut cluster, &mut parts)?);
+            }
+        }
         let outcome = Outcome { brokers, start_s, create_s, idle_cores, idle_gigabytes, phases };
         drop(parts);
         cluster.finish()?;
@@ -159,6 +168,7 @@ impl Scale {
     fn phase(
         &self,
         trouble: Trouble,
+        rate_per_broker: f64,
         cluster: &mut Cluster,
         parts: &mut [Runner],
     ) -> Result<Phase> {
@@ -167,7 +177,7 @@ impl Scale {
             name: name_of(trouble),
             at: None,
             seconds: self.seconds,
-            rate_per_broker: self.rate_per_broker,
+            rate_per_broker,
             victims: trouble.victims(cluster),
             moves_per_second: if self.has_zones() { 0.0 } else { MOVES_PER_SECOND },
             stampede: trouble == Trouble::Reconnect,
