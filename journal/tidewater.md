@@ -16,7 +16,7 @@ All figures are of single runs, and waits are in ms.
 ## The method
 
     python3 testing/bench/machines/tidewater.py --me ... --brokers ... --generators ... --controllers ... --start ... \
-        warm-up,70,10000 bad-day,600,10000
+        --systems hawser=./hawser --disks 2 warm-up,70,10000 bad-day,600,10000
 
 150 brokers of four cores in ten racks, 75 generators of three cores, and three controllers. 60,000 producers write events of 1 KiB to 19,950 partitions, and 75 groups check each one.
 Retention keeps 60 s. Settings are the defaults, but for fault injection. Producers wait 30 s for an answer, as stock clients do.
