@@ -432,8 +432,13 @@ impl Active {
         self.state_machine.has_slice_due(takes_idle)
     }
 
-    /// Tells brokers what has been committed.
-    pub fn publish(&mut self, now: Instant, quorum: &Quorum, out: &mut Vec<Effect>) {
+    /// Tells brokers what has been committed. Returns when the others must be told, if some have not been.
+    pub fn publish(
+        &mut self,
+        now: Instant,
+        quorum: &Quorum,
+        out: &mut Vec<Effect>,
+    ) -> Option<Instant> {
         let image = quorum.image();
         self.publisher.publish(now, image, out);
         let is_committed =
@@ -464,6 +469,7 @@ impl Active {
             };
         for (id, (_, _, answer)) in self.uncounted.extract_if(.., counts) {
             let Answer { to, reply, may_revoke, .. } = answer;
+            self.publisher.push_to(now, to, image, out);
             let answer = FromController::Answer { id, position, reply, metadata_log_id };
             match may_revoke {
                 true => self.leases.hold(now, id, Effect::tell(to, answer)),
@@ -473,6 +479,7 @@ impl Active {
         let has_applied = |broker, index| self.publisher.has_applied(broker, index);
         self.leases.release(now, &image.cluster, has_applied, out);
         self.state_machine.held_names().free_up_to(self.leases.in_force());
+        self.publisher.next_due()
     }
 }
 

@@ -181,10 +181,8 @@ impl Controller {
         let wake = self.advance_quorum(now, out);
         let wake = if has_more { wake.min(now + BETWEEN_SLICES) } else { wake };
         self.follow_quorum(now, outside, out);
-        if let Some(active) = &mut self.active {
-            active.publish(now, &self.quorum, out);
-        }
-        self.clock.set_alarm(wake)
+        let broadcast = self.active.as_mut().and_then(|it| it.publish(now, &self.quorum, out));
+        self.clock.set_alarm(broadcast.map_or(wake, |it| it.min(wake)))
     }
 
     /// Tells the I/O layer of new controllers, ahead of any message to them.

@@ -5,6 +5,7 @@
 //!
 //! Only committed entries are applied to the image, and brokers are sent only what is in it.
 
+mod audience;
 mod salvage;
 mod undone;
 
@@ -17,6 +18,7 @@ use hawser_format::{FeatureLevel, Format, Shape, Unreadable};
 use hawser_model::metadata::{Change, Cluster, Position, Record};
 use hawser_protocol::peer::status_query::ClusterEvent;
 
+pub use self::audience::Audience;
 use self::salvage::Salvage;
 pub use self::salvage::Versions;
 use crate::event_log::EventLog;
@@ -85,7 +87,7 @@ struct Recent {
     /// Those that follow this index are kept, however many they are.
     needed_after: Option<u64>,
     /// Each with the size of its entry in the log.
-    changes: VecDeque<(Arc<Change>, usize)>,
+    changes: VecDeque<(Arc<Change>, usize, Audience)>,
     records: usize,
     bytes: usize,
 }
@@ -167,6 +169,8 @@ impl MetadataImage {
         // A connection that is opened after an operator's request must be known to be, even if that changed nothing.
         let has_served = notes.iter().any(|it| matches!(it, Note::Answered(..)));
         if opens_term || has_served || !records.is_empty() {
+            let audience =
+                if opens_term { Audience::Everyone } else { Audience::of(&self.cluster, &records) };
             let cluster = Arc::make_mut(&mut self.cluster);
             for record in &records {
                 cluster.apply(record);
@@ -178,16 +182,24 @@ impl MetadataImage {
                 }
             }
             cluster.reach(position);
-            self.recent.push(Change { position, records }, data.len());
+            self.recent.push(Change { position, records }, data.len(), audience);
         }
     }
 
     /// The changes that follow `index`. `None` if some of them are no longer in memory.
     pub fn changes_after(&self, index: u64) -> Option<Vec<Arc<Change>>> {
-        let changes = &self.recent.changes;
-        let first = changes.partition_point(|(change, _)| change.position.index <= index);
-        (index >= self.recent.after)
-            .then(|| changes.range(first..).map(|it| Arc::clone(&it.0)).collect())
+        Some(self.recent.following(index)?.map(|it| Arc::clone(&it.0)).collect())
+    }
+
+    /// The audience of all the changes that follow `index`.
+    pub fn audience_after(&self, index: u64) -> Audience {
+        let Some(changes) = self.recent.following(index) else { return Audience::Everyone };
+        let mut brokers = Vec::new();
+        for (_, _, audience) in changes {
+            let Audience::Only(more) = audience else { return Audience::Everyone };
+            brokers.extend(more);
+        }
+        Audience::Only(brokers)
     }
 
     /// Keeps every later change for a reader that has come this far, until it says otherwise.
@@ -222,10 +234,18 @@ impl fmt::Debug for ImageSnapshot {
 }
 
 impl Recent {
-    fn push(&mut self, change: Change, bytes: usize) {
+    fn following(
+        &self,
+        index: u64,
+    ) -> Option<impl Iterator<Item = &(Arc<Change>, usize, Audience)>> {
+        let first = self.changes.partition_point(|it| it.0.position.index <= index);
+        (index >= self.after).then(|| self.changes.range(first..))
+    }
+
+    fn push(&mut self, change: Change, bytes: usize, audience: Audience) {
         while (self.records > RECENT_RECORDS || self.bytes > RECENT_BYTES)
             && self.needed_after.is_none_or(|index| self.after < index)
-            && let Some((oldest, oldest_bytes)) = self.changes.pop_front()
+            && let Some((oldest, oldest_bytes, _)) = self.changes.pop_front()
         {
             self.after = oldest.position.index;
             self.records -= oldest.records.len() + 1;
@@ -233,7 +253,7 @@ impl Recent {
         }
         self.records += change.records.len() + 1;
         self.bytes += bytes;
-        self.changes.push_back((Arc::new(change), bytes));
+        self.changes.push_back((Arc::new(change), bytes, audience));
     }
 }
 

@@ -5,6 +5,14 @@
 //!
 //! Every broker is sent the very same messages, one snapshot and then one message for each change,
 //! so that each is encoded only once, however many brokers need it and whenever they ask.
+//!
+//! A change goes at once to its [`Audience`], and to the other brokers with the next *broadcast*. Each
+//! push wakes a broker, and has it fsync its copy of the metadata and report that. The changes of a
+//! cluster grow with its size, so pushed one by one they would cost the square of that.
+//!
+//! # Invariant
+//!
+//! No change waits for longer than one interval between broadcasts, and after a quiet one none waits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +23,7 @@ use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::control::FromController;
 
 use crate::Effect;
-use crate::image::MetadataImage;
+use crate::image::{Audience, MetadataImage};
 
 const FIRST_RESEND: Duration = Duration::from_millis(300);
 /// The wait doubles up to this, so that a broker busy with a big push is not buried in more.
@@ -23,11 +31,17 @@ const LONGEST_RESEND: Duration = Duration::from_millis(2400);
 /// Several times what it takes to encode, send and decode one.
 const SNAPSHOT_TIME_PER_PARTITION: Duration = Duration::from_micros(10);
 const MOST_CHANGES_AFTER_SNAPSHOT: usize = 256;
+/// The interval between broadcasts grows by this for each broker, so that their cost does not.
+const INTERVAL_PER_BROKER: Duration = Duration::from_millis(1);
+const LONGEST_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Publisher {
     cursors: BTreeMap<NodeId, Cursor>,
+    /// The index up to which the changes have gone to their audiences, and to all.
     published: u64,
+    broadcast: u64,
+    next_broadcast: Instant,
     /// The last snapshot that was sent. It is reused until too many changes have followed it.
     snapshot: Option<Arc<Cluster>>,
 }
@@ -52,14 +66,32 @@ impl Publisher {
         out: &mut Vec<Effect>,
     ) {
         let fresh = Cursor { sent: applied, applied, moved_at: now, resend_timeout: FIRST_RESEND };
+        let is_new = !self.cursors.contains_key(&broker);
         let cursor = self.cursors.entry(broker).or_insert(Cursor { ..fresh });
+        let mut is_due = is_new;
         if applied > cursor.applied || applied >= cursor.sent {
             *cursor = Cursor { sent: cursor.sent.max(applied), ..fresh };
         } else if now - cursor.moved_at >= cursor.resend_timeout {
             *cursor =
                 Cursor { resend_timeout: LONGEST_RESEND.min(2 * cursor.resend_timeout), ..fresh };
+            is_due = true;
         }
-        cursor.push(now, broker, image, &mut self.snapshot, out);
+        if is_due {
+            self.push_to(now, broker, image, out);
+        }
+    }
+
+    /// Sends a broker all that it has not been sent, as when it must apply that to use an answer.
+    pub fn push_to(
+        &mut self,
+        now: Instant,
+        broker: NodeId,
+        image: &MetadataImage,
+        out: &mut Vec<Effect>,
+    ) {
+        if let Some(cursor) = self.cursors.get_mut(&broker) {
+            cursor.push(now, broker, image, &mut self.snapshot, out);
+        }
     }
 
     pub fn has_applied(&self, broker: NodeId, index: u64) -> bool {
@@ -90,12 +122,28 @@ impl Publisher {
     }
 
     pub fn publish(&mut self, now: Instant, image: &MetadataImage, out: &mut Vec<Effect>) {
-        if self.published < image.cluster.position.index {
-            self.published = image.cluster.position.index;
-            for (&broker, cursor) in &mut self.cursors {
-                cursor.push(now, broker, image, &mut self.snapshot, out);
+        let latest = image.cluster.position.index;
+        if self.broadcast >= latest {
+            return;
+        }
+        match image.audience_after(std::mem::replace(&mut self.published, latest)) {
+            Audience::Only(brokers) if now < self.next_broadcast => {
+                brokers.into_iter().for_each(|it| self.push_to(now, it, image, out));
+            }
+            _ => {
+                let interval = INTERVAL_PER_BROKER * self.cursors.len() as u32;
+                self.next_broadcast = now + interval.min(LONGEST_INTERVAL);
+                self.broadcast = latest;
+                for (&broker, cursor) in &mut self.cursors {
+                    cursor.push(now, broker, image, &mut self.snapshot, out);
+                }
             }
         }
+    }
+
+    /// When [`Self::publish`] must be called again, if some brokers wait for a broadcast.
+    pub fn next_due(&self) -> Option<Instant> {
+        (self.broadcast < self.published).then_some(self.next_broadcast)
     }
 }
 

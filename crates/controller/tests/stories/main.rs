@@ -1,6 +1,7 @@
 //! Real controllers and their stores, among stand-in brokers, on a seeded network.
 
 mod access;
+mod broadcasts;
 mod chaos;
 mod event_log;
 mod failover;
