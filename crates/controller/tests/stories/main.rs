@@ -10,6 +10,7 @@ mod healing;
 mod keyless;
 mod large;
 mod moves;
+mod peers;
 mod policy;
 mod quorum;
 mod racks;

@@ -11,6 +11,10 @@ use crate::state_machine::index::place;
 use crate::state_machine::placement::{FILLING_PERCENT, healthy_disks, most_peers};
 use crate::state_machine::racks::in_rack_of;
 
+/// For each new peer that a replica would give it, a broker counts as this much more loaded. So the replicas
+/// of a copyset stay together, unless that broker is busy or would be left with too many.
+const NEW_PEER_PERCENT: u64 = 6;
+
 type Found = Result<Place, Obstacle>;
 
 /// What is looked for.
@@ -55,16 +59,10 @@ impl Mover<'_> {
     pub fn find_widely(&self, vacancy: &Vacancy) -> Found {
         let (pending, cluster, staying) =
             (&*self.pending, self.pending.cluster(), &vacancy.staying);
-        let peers_of = |broker| &pending.index().broker(broker).peers;
         let crowding = |broker| in_rack_of(cluster, broker, staying);
         let is_as_good = |&broker: &NodeId| {
             vacancy.leaving.is_none_or(|it| crowding(broker) <= crowding(it.broker))
-                && self.peer_limit.is_none_or(|limit| {
-                    let has_room = |it| peers_of(it).len() < most_peers(limit);
-                    staying.iter().all(|&it| {
-                        peers_of(broker).contains_key(&it) || has_room(it) && has_room(broker)
-                    })
-                })
+                && self.new_peers(broker, staying).1 == 0
         };
         let brokers = self.candidates(vacancy).into_iter().filter(is_as_good);
         let disks = brokers
@@ -97,17 +95,17 @@ impl Mover<'_> {
         let staying = &search.vacancy.staying;
         let rank = |broker: NodeId| {
             let level = self.pending.index().broker(broker).load / self.disk_counts.get(&broker)?;
-            let fit = (
-                in_rack_of(self.pending.cluster(), broker, staying),
-                self.has_enough_peers(broker, staying),
-            );
-            Some((fit, level, broker))
+            let (new, excess) = self.new_peers(broker, staying);
+            let fit = (in_rack_of(self.pending.cluster(), broker, staying), excess);
+            Some((fit, level + level / 100 * new * NEW_PEER_PERCENT, broker))
         };
         let others = brokers.into_iter().filter(|broker| !staying.contains(broker));
         let mut ranked: Vec<_> = others.filter_map(rank).collect();
         ranked.sort();
         let mut obstacle = Obstacle::Nowhere;
-        for equally_fit in ranked.chunk_by(|a, b| a.0 == b.0) {
+        // A partition that is short of copies waits for the right rack, but not to keep peers few.
+        let is_short = self.urgency(search.vacancy) < Urgency::Evacuation;
+        for equally_fit in ranked.chunk_by(|(a, ..), (b, ..)| a == b || is_short && a.0 == b.0) {
             if let Err(of_rack) = self.admit_rack(search.vacancy, equally_fit[0].2) {
                 return Err(obstacle.max(of_rack));
             }
@@ -125,12 +123,17 @@ impl Mover<'_> {
         Err(obstacle)
     }
 
-    /// Whether `broker` already shares partitions with enough other brokers, and with none of
-    /// `others`.
-    fn has_enough_peers(&self, broker: NodeId, others: &[NodeId]) -> bool {
-        let peers = &self.pending.index().broker(broker).peers;
-        self.peer_limit.is_some_and(|limit| peers.len() >= limit)
-            && !others.iter().any(|other| peers.contains_key(other))
+    /// How many of `others` a replica on `broker` would make its peers, and for how many of those pairs
+    /// one of the two has no room. Both are zero in a cluster so small that it does not matter.
+    fn new_peers(&self, broker: NodeId, others: &[NodeId]) -> (u64, u64) {
+        let Some(most) = self.peer_limit.map(most_peers) else { return (0, 0) };
+        let peers_of = |it| &self.pending.index().broker(it).peers;
+        let own = peers_of(broker);
+        let strangers = others.iter().filter(|it| !own.contains_key(it));
+        strangers.fold((0, 0), |(new, excess), &it| {
+            let is_excess = peers_of(it).len().max(own.len() + new as usize) >= most;
+            (new + 1, excess + u64::from(is_excess))
+        })
     }
 
     /// The least loaded of a broker's disks that can take the replica now.
