@@ -86,9 +86,15 @@ impl Backfills {
         self.jobs.remove(&replica_id);
     }
 
-    /// Whether no other replica could serve the last range that this one asked for.
+    /// Whether no other replica could serve any of what is left of this one's gaps.
     pub fn lacks_source(&self, replica_id: ReplicaId) -> bool {
-        self.jobs.get(&replica_id).is_some_and(|job| job.lacks_source)
+        self.jobs.get(&replica_id).is_some_and(|job| job.asked_in_vain.is_some())
+    }
+
+    /// See [`hawser_protocol::peer::control::Candidate::asked_in_vain`].
+    pub fn asked_in_vain(&self, replica: &LocalReplica) -> Option<Vec<ReplicaId>> {
+        let asked = self.jobs.get(&replica.id).and_then(|job| job.asked_in_vain.clone());
+        (!replica.log.gaps().is_empty()).then(|| asked.unwrap_or_default())
     }
 
     pub fn report(
@@ -219,6 +225,7 @@ impl Backfills {
                     job.keeps_its_place = false;
                     put_off.push(replica_id)
                 }
+                Turn::PassedOver => self.enqueue(replica_id),
                 Turn::Waiting => {}
                 Turn::Finished => self.forget(replica_id),
             }

@@ -6,6 +6,9 @@
 //! replica. A gap is fetched in windows, the newest first, because retention may delete the oldest
 //! records before their turn comes. Each window is fetched in offset order, so that it becomes one
 //! segment. Several windows may be fetched at once, each from a source of its own.
+//!
+//! What no source has is passed over, so it keeps nothing else from being fetched. A *sweep* ends when
+//! all gaps have been asked for, and the next begins with the newest again.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -21,6 +24,7 @@ const GUESSED_RECORD_BYTES: u64 = 1024;
 /// In a run of offsets that compaction has emptied, each window spans at least this part of the run
 /// so far. The number of windows then grows only with the logarithm of the run's length.
 const EMPTY_RUN_SHARE: u64 = 16;
+const ALL_OFFSETS: Range<Offset> = Offset::ZERO..Offset::MAX;
 
 #[derive(Debug, Default)]
 pub struct Backfill {
@@ -29,6 +33,16 @@ pub struct Backfill {
     done_batches: u64,
     /// How many offsets have been fetched since the last chunk that had a batch.
     empty_run: u64,
+    /// `None` until this sweep has passed over something.
+    passed_over: Option<PassedOver>,
+}
+
+#[derive(Debug)]
+struct PassedOver {
+    /// No new window reaches beyond this offset.
+    from: Offset,
+    /// The replicas that have failed to serve each part of it.
+    asked: Vec<ReplicaId>,
 }
 
 /// Which replicas have served one window, and which have failed to.
@@ -36,12 +50,13 @@ pub struct Backfill {
 pub struct Sources {
     /// The replica that served the last chunk, and so knows where on its disk the next begins.
     pub last: Option<ReplicaId>,
-    /// The replicas that have failed to serve a request since the last chunk arrived.
-    failed: Vec<ReplicaId>,
+    /// The replicas that have failed to serve a request since the last chunk arrived, each with the
+    /// offsets that it need not be asked for.
+    failed: Vec<(ReplicaId, Range<Offset>)>,
 }
 
 impl Backfill {
-    /// The newest window of the gaps, apart from the ranges that are `taken`.
+    /// The newest window of the gaps, apart from the ranges that are `taken` or passed over.
     pub fn next_window(
         &self,
         log: &Log,
@@ -49,6 +64,7 @@ impl Backfill {
         window_bytes: u64,
         mut taken: Vec<Range<Offset>>,
     ) -> Option<Range<Offset>> {
+        taken.extend(self.passed_over.as_ref().map(|it| it.from..Offset::MAX));
         taken.retain(|it| !it.is_empty());
         taken.sort_by_key(|it| Reverse(it.end));
         let newest = fillable(log).rev().find_map(|mut gap| {
@@ -63,6 +79,32 @@ impl Backfill {
         let filling_a_segment = (window_bytes / self.bytes_per_offset()).max(1);
         let window = filling_a_segment.max(self.empty_run / EMPTY_RUN_SHARE);
         Some(start_of_window(newest.end, window, skips).max(newest.start)..newest.end)
+    }
+
+    /// For a window whose front none of its `sources` can serve. Leaves of it what one of them may have.
+    pub fn pass_over(&mut self, window: &mut Range<Offset>, sources: &Sources) {
+        let (mut lacked, mut asked) = (ALL_OFFSETS, Vec::new());
+        for (source, range) in sources.failed.iter().filter(|it| it.1.contains(&window.start)) {
+            lacked = lacked.start.max(range.start)..lacked.end.min(range.end);
+            asked.push(*source);
+        }
+        if let Some(earlier) = &self.passed_over {
+            lacked.start = lacked.start.min(earlier.from);
+            asked.retain(|it| earlier.asked.contains(it));
+        }
+        window.start = lacked.end.min(window.end);
+        self.passed_over = Some(PassedOver { from: lacked.start, asked });
+    }
+
+    /// Whether this sweep has yet to come to some gap.
+    pub fn has_gap_to_try(&self, log: &Log) -> bool {
+        let end = self.passed_over.as_ref().map_or(Offset::MAX, |it| it.from);
+        fillable(log).next().is_some_and(|oldest| oldest.start < end)
+    }
+
+    /// Returns the replicas that were asked for all that the sweep has passed over, if there is any.
+    pub fn end_sweep(&mut self) -> Option<Vec<ReplicaId>> {
+        self.passed_over.take().map(|it| it.asked)
     }
 
     /// The front of a window, as far as it is missing. `None` if its first offset is not.
@@ -120,18 +162,18 @@ impl Backfill {
 
 impl Sources {
     /// Chooses the replica that served the last chunk, or else the in-sync one with the least `load`.
-    /// Those on `unreachable` brokers come last. Returns `None` when every candidate has failed; the
-    /// next call tries them all again.
+    /// Those on `unreachable` brokers come last. Returns `None` when every candidate has failed to
+    /// serve the offset `from`.
     pub fn choose<Load: Ord>(
-        &mut self,
-        own: ReplicaId,
+        &self,
+        (own, from): (ReplicaId, Offset),
         partition: &Partition,
         cluster: &Cluster,
         unreachable: &[NodeId],
         load: impl Fn(&Replica) -> Load,
     ) -> Option<Replica> {
-        let untried = |replica: &&Replica| replica.id != own && !self.failed.contains(&replica.id);
-        let candidates = partition.replicas.iter().filter(untried);
+        let has_failed = |id| self.failed.iter().any(|it| it.0 == id && it.1.contains(&from));
+        let candidates = partition.replicas.iter().filter(|it| it.id != own && !has_failed(it.id));
         let best = candidates.filter(|it| Self::can_serve(cluster, it)).min_by_key(|replica| {
             let is_in_sync = replica.state == ReplicaState::InSync;
             (
@@ -141,9 +183,6 @@ impl Sources {
                 load(replica),
             )
         });
-        if best.is_none() {
-            self.failed.clear();
-        }
         best.copied()
     }
 
@@ -154,11 +193,17 @@ impl Sources {
 
     pub fn served_by(&mut self, source: ReplicaId) {
         self.last = Some(source);
-        self.failed.clear();
+        self.forget_failures();
     }
 
-    pub fn failed_by(&mut self, source: ReplicaId) {
-        self.failed.push(source);
+    /// A source that has not said what it lacks counts as lacking everything.
+    pub fn failed_by(&mut self, source: ReplicaId, lacked: Option<Range<Offset>>) {
+        self.failed.retain(|it| it.0 != source);
+        self.failed.push((source, lacked.unwrap_or(ALL_OFFSETS)));
+    }
+
+    pub fn forget_failures(&mut self) {
+        self.failed.clear();
     }
 }
 

@@ -41,7 +41,8 @@ pub struct Job {
     pub keeps_its_place: bool,
     /// As of its last turn.
     pub priority: Priority,
-    pub lacks_source: bool,
+    /// Those that the last sweep has asked, if it ended without a source and no chunk has come since.
+    pub asked_in_vain: Option<Vec<ReplicaId>>,
     pub intake: Intake,
     plan: Backfill,
     lanes: Vec<Lane>,
@@ -84,6 +85,8 @@ enum Stage {
 pub enum Turn {
     ChunkUnderWay,
     SourceIsBusy,
+    /// No source has what was next, and there is more to ask for.
+    PassedOver,
     /// There is nothing to request until a reply, a fill or a tick has come.
     Waiting,
     Finished,
@@ -104,7 +107,7 @@ impl Job {
             is_queued: false,
             keeps_its_place: false,
             priority: Priority::Repair,
-            lacks_source: false,
+            asked_in_vain: None,
             intake: Intake::default(),
             plan: Backfill::default(),
             lanes: vec![Lane::default()],
@@ -141,7 +144,7 @@ impl Job {
             done_bytes,
             remaining_bytes: self.plan.remaining_bytes(log, skips),
             bytes_per_second: (lately as f64 / elapsed.as_secs_f64()) as u64,
-            lacks_source: self.lacks_source,
+            lacks_source: self.asked_in_vain.is_some(),
             limit: limits.max_by_key(|&(_, ticks)| ticks).map(|(limit, _)| limit),
         }
     }
@@ -160,7 +163,7 @@ impl Job {
                         || !Sources::can_serve(&view.cluster, source) =>
                 {
                     transit.note_timeout(source.node, *at, view.now());
-                    lane.sources.failed_by(source.id);
+                    lane.sources.failed_by(source.id, None);
                     self.intake.replacer = None;
                 }
                 _ => continue,
@@ -217,6 +220,7 @@ impl Job {
             || topic.settings.cleanup.compact
             || !is_untouched_by_compaction(log)
             || partition.written_off.is_some();
+        let is_pressing = pressing.is_some();
         let lanes = if is_serial { None } else { Some(window.lanes_on(self.slot)) };
         let Some((lane, range)) = self.next_range(view, (topic, partition), log, pressing, lanes)
         else {
@@ -232,21 +236,11 @@ impl Job {
             let is_busy = !window.may_ask(it.node, &rates.transit);
             (is_busy, lanes, window.is_overloaded(it), it.node != view.config.id, rank)
         };
-        let sources = &mut self.lanes[lane].sources;
-        let source =
-            sources.choose(self.replica_id, partition, &view.cluster, &view.unreachable, load);
-        let Some(source) = source else {
-            self.lanes[lane].window = Range::default();
-            if let Some(chunk) = self.write_off_gap(view, replicas, range.start) {
-                self.lacks_source = false;
-                let (replica_id, priority) = (self.replica_id, self.priority);
-                self.store(disks, Command::Fill { replica_id, chunk, priority }, true);
-                return Turn::ChunkUnderWay;
-            }
-            self.lacks_source = true;
-            // A leader then prepares for an unclean election.
-            replicas.touch(self.replica_id);
-            return self.lanes[lane].pause(now + RETRY_AFTER);
+        let (sources, wanted) = (&self.lanes[lane].sources, (self.replica_id, range.start));
+        let Some(source) =
+            sources.choose(wanted, partition, &view.cluster, &view.unreachable, load)
+        else {
+            return self.do_without_source(view, replicas, disks, lane, is_pressing);
         };
         if !may_store {
             return self.lanes[lane].pause(now + RETRY_AFTER);
@@ -254,6 +248,41 @@ impl Job {
             return Turn::SourceIsBusy;
         }
         self.ask_within_caps(env, rates, replica, lane, source, range)
+    }
+
+    /// No replica can serve the front of this lane's window.
+    fn do_without_source(
+        &mut self,
+        view: &View,
+        replicas: &mut Replicas,
+        disks: &mut Disks,
+        lane: usize,
+        is_pressing: bool,
+    ) -> Turn {
+        let (replica_id, priority) = (self.replica_id, self.priority);
+        if let Some(chunk) = self.write_off_gap(view, replicas, self.lanes[lane].window.start) {
+            (self.lanes[lane].window, self.asked_in_vain) = (Range::default(), None);
+            self.lanes[lane].sources.forget_failures();
+            self.store(disks, Command::Fill { replica_id, chunk, priority }, true);
+            return Turn::ChunkUnderWay;
+        }
+        let Lane { window, sources, .. } = &mut self.lanes[lane];
+        self.plan.pass_over(window, sources);
+        let log = replicas.log(replica_id).expect("a job ends with its replica");
+        if !is_pressing && (!window.is_empty() || self.plan.has_gap_to_try(log)) {
+            return Turn::PassedOver;
+        }
+        *window = Range::default();
+        self.asked_in_vain = self.end_sweep();
+        // A leader then prepares for an unclean election.
+        replicas.touch(replica_id);
+        self.lanes[lane].pause(view.now() + RETRY_AFTER)
+    }
+
+    /// See [`Backfill::end_sweep`].
+    fn end_sweep(&mut self) -> Option<Vec<ReplicaId>> {
+        self.lanes.iter_mut().for_each(|it| it.sources.forget_failures());
+        self.plan.end_sweep()
     }
 
     /// An idle lane, and what it should ask for. `pressing` must be fetched before anything else, and
@@ -302,8 +331,9 @@ impl Job {
                 Some(middle..std::mem::replace(&mut largest.window.end, middle))
             });
         let Some(window) = window else {
-            // The disk has yet to store the jump that left the gap.
+            // The rest is passed over, or the disk has yet to store the jump that left the gap.
             if !self.has_chunk_under_way() {
+                self.end_sweep();
                 self.lanes[0].pause(view.now());
             }
             return None;
@@ -434,15 +464,15 @@ impl Job {
                         lane.window.start = chunk.range.end.min(lane.window.end);
                     }
                     lane.sources.served_by(source);
-                    self.lacks_source = false;
+                    self.asked_in_vain = None;
                     Some(command)
                 }
                 Verdict::Deferred(mend) => {
                     self.lanes[0].sources.last = Some(source);
                     mend
                 }
-                Verdict::Refused(mend) => {
-                    lane.sources.failed_by(source);
+                Verdict::Refused(mend, lacked) => {
+                    lane.sources.failed_by(source, lacked);
                     // What is missing is clear only once the disk has answered.
                     lane.window.end = mend.as_ref().map_or(lane.window.end, |_| lane.window.start);
                     mend

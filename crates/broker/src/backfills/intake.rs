@@ -38,8 +38,8 @@ pub enum Verdict {
     Taken(Command),
     /// Its source must first replace the stale records. The command, if any, mends one batch.
     Deferred(Option<Command>),
-    /// Another source must be asked. The command is as above.
-    Refused(Option<Command>),
+    /// Another source must be asked. The command is as above, and the range as [`RangeReply::lacked`].
+    Refused(Option<Command>, Option<Range<Offset>>),
 }
 
 pub fn is_untouched_by_compaction(log: &Log) -> bool {
@@ -82,11 +82,13 @@ impl Intake {
     }
 
     pub fn judge(&mut self, log: &mut Log, reply: RangeReply, priority: Priority) -> Verdict {
-        let RangeReply { request, chunk, provenance, .. } = reply;
+        let RangeReply { request, chunk, lacked, provenance, .. } = reply;
         let replica_id = request.target;
         self.stale.retain(|it| it.replica_id != request.source);
         self.replacer = None;
-        let Some(chunk) = chunk else { return Verdict::Refused(None) };
+        let Some(chunk) = chunk else {
+            return Verdict::Refused(None, lacked.filter(|it| it.contains(&request.range.start)));
+        };
         if let Some(marks) = log.admit_replacement(&chunk, &provenance) {
             self.replacer = Some(provenance);
             return Verdict::Taken(Command::Replace { replica_id, chunk, marks });
@@ -98,7 +100,12 @@ impl Intake {
         let first = chunk.batches.into_iter().next().filter(|it| log.may_mend(it));
         let mend = first.map(|batch| Command::Mend { replica_id, batch });
         self.replacer = log.to_replace(&provenance).map(|_| provenance);
-        if self.replacer.is_some() { Verdict::Deferred(mend) } else { Verdict::Refused(mend) }
+        let stale = before.filter(|it| request.range.start < *it).map(|it| Offset::ZERO..it);
+        if self.replacer.is_some() {
+            Verdict::Deferred(mend)
+        } else {
+            Verdict::Refused(mend, stale)
+        }
     }
 
     /// Notes a command that is about to go to the disk.

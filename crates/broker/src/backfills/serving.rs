@@ -6,6 +6,7 @@
 //! waits for its disk is never refused for that: its sender is told to go on waiting.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{CompactionMarks, Instant, NodeId, Offset};
@@ -98,10 +99,9 @@ impl Server {
             }
             let mut asked = self.queue.remove(place).expect("it was just looked at");
             let source = replicas.get(asked.request.source).filter(|_| hold.is_none());
-            let Some(hosted) =
-                source.filter(|it| !may_differ(view, &it.replica, asked.request.range.end))
-            else {
-                asked.reply(env, None);
+            let withheld = source.and_then(|it| withheld(view, &it.replica, &asked.request.range));
+            let Some(hosted) = source.filter(|_| withheld.is_none()) else {
+                asked.reply(env, Err(withheld));
                 continue;
             };
             let priority = priority_of(view, hosted.replica.partition);
@@ -112,10 +112,8 @@ impl Server {
             {
                 let range = batch.header.base..batch.header.end();
                 // No compaction has seen it.
-                asked.reply(
-                    env,
-                    Some((Chunk { range, batches: vec![batch] }, Provenance::default())),
-                );
+                asked
+                    .reply(env, Ok((Chunk { range, batches: vec![batch] }, Provenance::default())));
                 continue;
             }
             let log = &hosted.replica.log;
@@ -152,8 +150,10 @@ impl Server {
                 throttle::caps(&view.cluster, source.replica.partition, own, (*by, request.target));
             meters.spend(&caps, own, throttle::excess_bytes(request, chunk.as_ref()), view.now());
         }
-        let provenance = replicas.log(asked.request.source).map(|log| log.provenance(marks));
-        asked.reply(env, chunk.zip(provenance));
+        let log = replicas.log(request.source);
+        let read = chunk.zip(log.map(|log| log.provenance(marks)));
+        let read = read.ok_or_else(|| log?.lacked_at(&request.range));
+        asked.reply(env, read);
     }
 
     /// What keeps a request from being served now. If nothing does, its throttles are charged.
@@ -183,20 +183,24 @@ impl Server {
     }
 }
 
-/// Whether the replica may have committed records before `end` that are no part of its partition's log.
-fn may_differ(view: &View, replica: &LocalReplica, end: Offset) -> bool {
+/// The offsets that the replica refuses, if it may have committed records before the end of the range
+/// that are no part of its partition's log.
+fn withheld(view: &View, replica: &LocalReplica, asked: &Range<Offset>) -> Option<Range<Offset>> {
     let partition = view.cluster.partition(replica.partition);
     let from = partition.and_then(|it| replica.log.passed_over_from(it));
     let is_in_conflict = replica.follower().is_some_and(|it| it.is_in_conflict());
-    from.map_or(is_in_conflict, |from| from < end.min(replica.log.committed()))
+    let may_differ = from.map_or(is_in_conflict, |it| it < asked.end.min(replica.log.committed()));
+    may_differ.then(|| from.unwrap_or_default().min(asked.start)..Offset::MAX)
 }
 
 impl Asked {
-    fn reply(self, env: &mut Env, read: Option<(Chunk, Provenance)>) {
-        let (request, (chunk, provenance)) = (self.request, read.unzip());
+    /// The error is [`RangeReply::lacked`].
+    fn reply(self, env: &mut Env, read: Result<(Chunk, Provenance), Option<Range<Offset>>>) {
+        let lacked = read.as_ref().err().cloned().flatten();
+        let (request, (chunk, provenance)) = (self.request, read.ok().unzip());
         let provenance = provenance.unwrap_or_default();
         let (took, is_repair) = (env.view.now() - self.arrived_at, self.is_repair);
-        let reply = RangeReply { request, chunk, provenance, took, is_repair };
+        let reply = RangeReply { request, chunk, lacked, provenance, took, is_repair };
         env.out.send(self.by, Message::RangeReply(reply));
     }
 }

@@ -187,6 +187,7 @@ impl ReplicaManager {
             commit_bound: replica.bound_from_leading().or(replica.commit_bound()),
             severed: replica.log.severed_tail(),
             epoch_ends: replica.log.recent_epoch_ends(),
+            asked_in_vain: self.backfills.asked_in_vain(replica),
             torn: reported_torn(view, replica),
             is_fsynced: replica.log.on_disk().end == replica.log.end(),
         })
@@ -237,8 +238,9 @@ fn most_joins(view: &View) -> usize {
 }
 
 fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {
+    let partly_compacted = replica.log.partly_compacted_at_gaps();
     if !hides_torn_transactions(view, replica) {
-        return Torn::default();
+        return Torn { partly_compacted, ..Torn::default() };
     }
     let found = replica.log.torn_transactions();
     let if_storable =
@@ -248,6 +250,7 @@ fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {
         transactions: found.unwrap_or_default(),
         suspected: replica.log.suspected_transactions(),
         compaction_goal: replica.log.compaction_goal_at_gaps(),
+        partly_compacted,
         serials: if_storable(replica.log.torn_serials()),
         markers_before: if_storable(replica.log.markers_before_unmarked()),
         suspects: replica.log.suspects_of_lost_markers(),

@@ -56,7 +56,7 @@ pub fn gaps_that_no_replica_can_fill(
     lacked_by_all(partition, lacking.chain([report.gaps.clone()]))
 }
 
-/// Whether every other replica has failed to supply what this one last asked for.
+/// Whether every other replica has failed to supply what is left of this one's gaps.
 pub fn lacks_source(report: &ReplicaReport) -> bool {
     report.backfill.is_some_and(|it| it.lacks_source)
 }
@@ -113,7 +113,13 @@ fn lacked_by_all(
     let mut common =
         lacking.reduce(|common, gaps| intersection(&common, &gaps)).unwrap_or_default();
     common.retain(|gap| gap.end != NEVER);
-    unless_written_off(partition, common)
+    unless_written_off(partition, unless_uploaded(partition, &common))
+}
+
+/// What the object store has is not lost: a leader that cannot fill such a gap reads it from there.
+pub fn unless_uploaded(partition: &Partition, gaps: &[Range<Offset>]) -> Vec<Range<Offset>> {
+    let uploaded_end = partition.tiered.as_ref().map_or(Offset::ZERO, |it| it.uploaded.end);
+    intersection(gaps, &[uploaded_end..NEVER])
 }
 
 /// A replica that is no holder, and is not being filled, may have nothing yet.

@@ -21,10 +21,10 @@ use hawser_model::{
 };
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
-use hawser_protocol::peer::control::{Candidate, ProducerStateCondition};
+use hawser_protocol::peer::control::{Candidate, ProducerStateCondition, ReplicaReport};
 
-use self::survivor::choose_survivor;
-use super::gaps::gaps_that_no_replica_can_fill;
+use self::survivor::{awaited_backfill, choose_survivor};
+use super::gaps::{gaps_that_no_replica_can_fill, unless_uploaded};
 use super::in_doubt::Tearing;
 use super::index::place;
 use super::mover::{Mover, Queue, Vacancy, target_places};
@@ -118,7 +118,7 @@ fn foresee(
         survivor.map(|(it, _)| (it.gaps, it.committed.end..it.position.end)).unwrap_or_default();
     let kept_end = partition.tiered.iter().map(|it| it.uploaded.end).fold(kept_end, Offset::max);
     let tail = tail.start.max(kept_end)..tail.end.max(kept_end);
-    Some(Loss { gaps, tail: Some(tail), ..Loss::default() })
+    Some(Loss { gaps: unless_uploaded(partition, &gaps), tail: Some(tail), ..Loss::default() })
 }
 
 /// Holds an unclean election, and returns what is lost, in words for the operator.
@@ -164,20 +164,20 @@ fn give_up(
         let why = format!("waiting for {awaited}; try again");
         reject(ErrorCode::EligibleLeadersNotAvailable, why)
     })?;
-    let earlier_skips = pending.partition(id).skips.clone();
-    let survivor = choose_survivor(&candidates, &earlier_skips);
+    let survivor = choose_survivor(&candidates, &pending.partition(id).skips);
     let (home, written_off, mut loss) = match &survivor {
         Some((candidate, replica)) => {
             let truncation = truncation_by_electing(pending, id, candidate, replica);
             let earlier = pending.partition(id).written_off.as_deref();
             let tearing = Tearing::by_electing(pending.cluster(), candidate, pending.partition(id));
+            let gaps = with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end);
             let written_off = WriteOff {
-                gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
+                gaps: unless_uploaded(pending.partition(id), &gaps),
                 truncation: truncation.or(pending.partition(id).truncation()),
                 ..tearing.added_to(pending.partition(id))
             };
             tearing.hide_elsewhere(pending, id);
-            (place(replica), written_off, describe_loss(candidate, &tearing, &earlier_skips))
+            (place(replica), written_off, describe_loss(candidate, &tearing, pending.partition(id)))
         }
         None => {
             let loss = "ALL of its records are lost".to_owned();
@@ -201,9 +201,6 @@ fn give_up(
         let written_off = partition.written_off.as_mut().expect("it was just set");
         written_off.truncation.iter_mut().filter(|it| it.epoch == ended).for_each(|it| it.at = to);
         partition.known_committed = LogPosition::default();
-        if let Some(tiered) = &partition.tiered {
-            written_off.gaps = intersection(&written_off.gaps, &[tiered.uploaded.end..Offset::MAX]);
-        }
     });
     let is_fresh_or_survivor = |it: &Replica| it.id >= first_fresh || Some(it.id) == survivor;
     let replicas = &pending.partition(id).replicas;
@@ -267,6 +264,9 @@ pub fn running_candidates(
     let running = replicas.filter(|it| view.health(it) >= Health::Degraded);
     let candidates = running.map(candidate).collect::<Result<Vec<_>, _>>()?;
     match choose_survivor(&candidates, &pending.partition(id).skips) {
+        Some((it, _)) if let Some((to, from)) = awaited_backfill(&view, &candidates, &it) => {
+            Err(format!("broker {to} to fetch the records that it lacks from broker {from}"))
+        }
         Some((it, replica)) if it.torn.is_unknown => {
             Err(format!("broker {} to find the transactions that its gaps tear", replica.node))
         }
@@ -321,10 +321,12 @@ fn write_off_leaders_gaps(
     let tearing = Tearing::new(pending.cluster(), (&of_leader.torn, goal), &gaps, &of_leader.gaps);
     let mut losses = vec![describe_gaps(&gaps, &pending.partition(id).skips)];
     losses.extend([tearing.describe(), OPEN_TRANSACTIONS.to_owned()]);
-    // A stale replica has what is given up. It goes once it can fill no other gap of the leader's.
+    // A stale replica has what is given up, or differs from the leader by what that has replaced. It goes
+    // once it can fill no other gap of the leader's.
     let is_stale = |it: &Replica| {
         of_leader.gaps == gaps
-            && of_leader.stale_sources.iter().any(|stale| stale.replica_id == it.id)
+            && (of_leader.stale_sources.iter().any(|stale| stale.replica_id == it.id)
+                || progress.report(it.id).is_some_and(|it| is_compacted_unlike(of_leader, it)))
     };
     let away =
         pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it) || is_stale(it));
@@ -343,6 +345,15 @@ fn write_off_leaders_gaps(
     });
     tearing.hide_elsewhere(pending, id);
     Ok(format!("{} keeps its leader, and {}", pending.name(id), losses.join("; ")))
+}
+
+/// Whether a record in the leader's gaps may have replaced its key's earlier values on only one of the two.
+fn is_compacted_unlike(leader: &ReplicaReport, follower: &ReplicaReport) -> bool {
+    let marks = leader.torn.partly_compacted.as_ref().zip(follower.torn.partly_compacted.as_ref());
+    marks.is_some_and(|(one, other)| {
+        let unsure = one.start.min(other.start)..one.end.max(other.end);
+        one.start != other.start && !intersection(&leader.gaps, &[unsure]).is_empty()
+    })
 }
 
 /// Rebuilds the replicas that have committed records which their leader lacks. Nothing says where they
@@ -387,12 +398,12 @@ fn home_for_empty_replica(pending: &mut PendingImage, id: PartitionId) -> Outcom
     places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
 }
 
-fn describe_loss(survivor: &Candidate, tearing: &Tearing, skips: &[OffsetSkip]) -> String {
-    let (mut losses, skips) = (Vec::new(), &skips_in_log_of(survivor, skips));
-    if !survivor.gaps.is_empty() {
-        losses.push(describe_gaps(&survivor.gaps, skips));
-        losses.push(tearing.describe());
+fn describe_loss(survivor: &Candidate, tearing: &Tearing, partition: &Partition) -> String {
+    let (mut losses, gaps) = (Vec::new(), unless_uploaded(partition, &survivor.gaps));
+    if !gaps.is_empty() {
+        losses.push(describe_gaps(&gaps, &skips_in_log_of(survivor, &partition.skips)));
     }
+    losses.extend((!survivor.gaps.is_empty()).then(|| tearing.describe()));
     // Even a holder's disk may have gone back to before a later leader replaced its last batches.
     let (committed, end) = (survivor.committed.end, survivor.position.end);
     losses.push(match committed < end {
@@ -509,6 +520,7 @@ mod tests {
             commit_bound: None,
             severed: None,
             epoch_ends: Vec::new(),
+            asked_in_vain: None,
             torn: Default::default(),
         };
         (candidate, Replica { id, node, disk: DiskId::new(1), state: ReplicaState::Behind })

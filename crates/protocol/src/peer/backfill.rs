@@ -26,6 +26,8 @@ pub struct RangeReply {
     pub request: RangeRequest,
     /// `None` if the source cannot serve the start of the range just now.
     pub chunk: Option<Chunk>,
+    /// Without a chunk: the offsets around that start which it cannot serve, if it may serve others.
+    pub lacked: Option<Range<Offset>>,
     pub provenance: Provenance,
     /// How long the source had the request. The rest of the wait was for the network.
     pub took: Duration,
@@ -64,6 +66,7 @@ hawser_format::schema! {
     struct RangeReply {
         0 request: RangeRequest, 1 chunk: Option<Chunk>, 2 provenance: Provenance,
         3 took: Duration, 4 is_repair: bool,
+        170 lacked: Option<Range<Offset>> [since 7, ignorable],
     }
     struct Provenance { 0 marks: CompactionMarks, 1 is_complete: bool }
     struct Chunk { 0 range: Range<Offset>, 1 batches: Vec<Batch> }

@@ -89,6 +89,7 @@ pub fn range_reply(batches: Vec<Batch>) -> Message {
         is_repair: true,
         request,
         chunk: Some(Chunk { range, batches }),
+        lacked: None,
         provenance: Default::default(),
     })
 }

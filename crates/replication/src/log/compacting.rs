@@ -44,6 +44,11 @@ impl Log {
         if self.gaps().is_empty() && self.severed.is_empty() { Offset::ZERO } else { goal }
     }
 
+    /// See [`hawser_protocol::peer::control::Torn::partly_compacted`].
+    pub fn partly_compacted_at_gaps(&self) -> Option<Range<Offset>> {
+        (!self.gaps().is_empty()).then(|| self.marks().clean..self.marks().goal)
+    }
+
     /// Sets the goal that [`Self::next_compaction_goal`] gives. For a leader only.
     pub fn raise_compaction_goal(&mut self, before: Offset) {
         if let Some(goal) = self.next_compaction_goal(before) {
@@ -138,6 +143,14 @@ impl Log {
     pub fn up_to_gap(&self, range: Range<Offset>) -> Range<Offset> {
         let gap = self.gaps().iter().find(|gap| gap.end > range.start);
         range.start..gap.map_or(range.end, |gap| gap.start.min(range.end))
+    }
+
+    /// The run of offsets around the start of this range that the log cannot serve, if there is one.
+    pub fn lacked_at(&self, range: &Range<Offset>) -> Option<Range<Offset>> {
+        // A batch that is not known to be committed may still be served to those who know its epoch.
+        let beyond = [self.end()..Offset::MAX, range.start.max(self.stored_end())..range.end];
+        let runs = [Offset::ZERO..self.start].into_iter().chain(self.gaps().iter().cloned());
+        runs.chain(beyond).find(|it| it.contains(&range.start))
     }
 
     /// Describes a chunk for the replica that backfills it. `earlier` is what this replica's marks

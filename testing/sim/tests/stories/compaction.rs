@@ -464,3 +464,29 @@ fn a_follower_takes_no_batch_that_would_keep_its_disk_from_being_compacted() {
     assert_eq!(sim.state(parcels, C), Some(InSync));
     sim.audit();
 }
+
+#[test]
+fn the_replicas_agree_after_a_tombstone_that_only_some_had_applied_is_given_up() {
+    let (mut sim, parcels, mut depot) = compacted(&EAGER[..3]);
+    write(&mut sim, &mut depot, &["doomed=1", "b=1"]);
+    sim.run_for(seconds(3));
+    lose_follower(&mut sim, parcels, C);
+    write(&mut sim, &mut depot, &["doomed", "c=1"]);
+    sim.run_for(seconds(5));
+    assert_eq!(contents(&mut sim, parcels), ["b=1", "doomed", "c=1"]);
+    let tombstone = sim.consume_batches(parcels).into_iter().find(|it| it.header.base.get() == 2);
+    let tombstone = tombstone.unwrap();
+    sim.checks.expect_loss_before(parcels, tombstone.header.end());
+    [A, B].into_iter().for_each(|node| corrupt(&mut sim, parcels, node, &tombstone, &[0]));
+    sim.run_for(seconds(8));
+    sim.start(C);
+    sim.run_for(seconds(8));
+
+    crate::unclean::elect_unclean(&mut sim, parcels);
+    sim.run_until_settled();
+
+    assert_eq!(contents(&mut sim, parcels), ["b=1", "c=1"]);
+    reassign(&mut sim, parcels, [C, A, B]);
+    lead_again(&mut sim, parcels, C);
+    assert_eq!(contents(&mut sim, parcels), ["b=1", "c=1"]);
+}

@@ -265,7 +265,7 @@ impl Broker {
                         last_batch: None,
                         commit_bound: None,
                         severed: None,
-
+                        asked_in_vain: None,
                         epoch_ends: Vec::new(),
                     });
                 }

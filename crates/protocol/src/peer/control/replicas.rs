@@ -66,6 +66,8 @@ pub struct Candidate {
     pub severed: Option<SeveredTail>,
     /// The last batch of each epoch, from that of the last committed batch on.
     pub epoch_ends: Vec<LogPosition>,
+    /// While it has gaps: the replicas that have failed to supply any of what is left of them.
+    pub asked_in_vain: Option<Vec<ReplicaId>>,
     pub torn: Torn,
 }
 
@@ -96,6 +98,9 @@ pub struct Torn {
     pub markers_before: Vec<(Offset, TransactionSerial)>,
     /// While the replica has gaps: the furthest goal of compaction that it knows.
     pub compaction_goal: Offset,
+    /// While the replica has gaps: the records before this range have replaced the earlier values of
+    /// their keys here, those within it may have, and later ones have not.
+    pub partly_compacted: Option<Range<Offset>>,
     /// See [`hawser_model::metadata::WriteOff::suspects`].
     pub suspects: Vec<(TornTransaction, hawser_model::Suspects)>,
 }
@@ -163,7 +168,7 @@ pub struct BackfillReport {
     /// An estimate, from the size of the records seen so far.
     pub remaining_bytes: u64,
     pub bytes_per_second: u64,
-    /// No other replica could serve the last range that was requested.
+    /// No other replica could serve any of what is left of the gaps.
     pub lacks_source: bool,
     /// What it has waited for most since the last report.
     pub limit: Option<BackfillLimit>,
@@ -199,6 +204,7 @@ hawser_format::schema! {
         22 severed: Option<SeveredTail> [optional],
         23 epoch_ends: Vec<LogPosition> [optional],
         38 torn: Torn [optional],
+        170 asked_in_vain: Option<Vec<ReplicaId>> [since 7, ignorable],
     }
     struct Torn {
         0 is_unknown: bool, 1 transactions: Vec<TornTransaction>, 2 suspected: Vec<TornTransaction>,
@@ -206,6 +212,7 @@ hawser_format::schema! {
         4 markers_before: Vec<(Offset, TransactionSerial)> [since 5, ignorable],
         5 compaction_goal: Offset [since 5, ignorable],
         6 suspects: Vec<(TornTransaction, hawser_model::Suspects)> [since 6, ignorable],
+        170 partly_compacted: Option<Range<Offset>> [since 7, ignorable],
     }
     struct SeveredTail { 0 position: LogPosition, 1 gaps: Vec<Range<Offset>> }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 1 unmarked: Vec<TornTransaction> } }

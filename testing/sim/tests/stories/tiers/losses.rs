@@ -391,3 +391,30 @@ fn records_that_a_backup_has_brought_back_are_uploaded_again_though_their_object
     offload(&mut sim, scans, 10);
     assert_eq!(sim.consume(scans), written);
 }
+
+#[test]
+fn an_uploaded_batch_that_is_corrupt_on_every_remaining_disk_is_no_loss() {
+    for is_resumed in [true, false] {
+        let (mut sim, scans, mut truck) = tiered(&[("local.retention.ms", "-2")]);
+        let mut written = write_history(&mut sim, &mut truck, 3);
+        written.extend(["the victim", "the last"].map(str::to_owned));
+        written[3..].iter().for_each(|it| _ = sim.write(&truck.pack(it)));
+        sim.run_until(|sim| uploaded_end(sim, scans) == 5);
+        sim.run_for(seconds(2));
+        let disks = [A, B, C].map(|node| sim.disk_holding(scans, node));
+        [A, B, C, D].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+        sim.wipe(disks[0]);
+        disks[1..].iter().for_each(|&disk| sim.corrupt_within(disk, ".journal", b"the victim"));
+        start_all(&mut sim);
+        sim.run_for(seconds(15));
+
+        if is_resumed {
+            resume_without_empty_disks(&mut sim);
+        } else {
+            let told = elect_unclean(&mut sim, scans);
+            assert!(!told.contains("records between offsets"), "{told}");
+        }
+
+        assert_eq!(sim.consume(scans), written);
+    }
+}
