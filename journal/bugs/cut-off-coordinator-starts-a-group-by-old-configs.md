@@ -1,6 +1,6 @@
 # A group starts by its old configs if its coordinator has not heard of the new ones either
 
-Status: open
+Status: fixed, lost data
 
 **Found by** the model that fixed [the same for a leader alone](share-leader-goes-by-old-configs.md).
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** The coordinator compares a leader's configs with its own metadata, and nothing shows that to be current.
 
-**A cure, not built.** Before a start is stored, wait for a barrier at the controller, or for most brokers to say that they have no later metadata. It must be one barrier for many partitions, and the log's end must be noted before the wait. While controllers fail over, it would leave a start of `latest` unstored for seconds, so a change of leader then would skip jobs instead.
+**Rejected.** To store the start only after a barrier. The same cut would then leave a start of `latest` unstored, and the next leader would skip the jobs that were written meanwhile.
 
-**Test.** `no_start_is_found_while_neither_the_leader_nor_the_coordinator_has_heard_of_the_configs`, which is expected to fail.
+**Fix.** The start is stored at once, with the config that it was found by, and nothing is delivered yet. Whichever leader has it then passes a barrier, one for all its new queues, or hears from most brokers if no controller answers. It keeps the start if that config is still in force, and otherwise finds it anew. Below feature level 7 the config is not stored, so only the first leader can do that.
+
+**Cost.** A group's first delivery from a partition waits for a round trip to the controller, or for some seconds if none answers. Its state is written once more.
+
+**Tests.** `no_start_is_found_while_neither_the_leader_nor_the_coordinator_has_heard_of_the_configs`, `the_next_leader_keeps_an_unconfirmed_start_unless_the_configs_had_changed`, `a_group_starts_while_no_controller_answers`.

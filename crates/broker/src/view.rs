@@ -115,6 +115,11 @@ impl View {
         self.config.settings.coordinator.share.config(self.cluster.configs().of(Some(group)))
     }
 
+    /// Unlike [`Self::now`], it goes on during a pause.
+    pub fn monotonic_time(&self) -> Instant {
+        self.clock.reading(self.config.boot).taken_at
+    }
+
     pub fn now(&self) -> Instant {
         self.clock.now()
     }

@@ -218,6 +218,8 @@ pub enum ShareTask {
     /// Answers this member's ShareFetch, which has waited for its `max_wait_ms`.
     TimeOut(Holder),
     Queue(QueueId, QueueTask),
+    /// Takes the controller's answer to the barrier that confirms the queues' starts.
+    ConfirmStarts,
     /// Stops waiting for a leader to tell its log's bounds.
     EndInquiry(u64),
 }

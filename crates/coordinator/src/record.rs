@@ -31,9 +31,6 @@ pub struct Record {
     pub wall_lead_ms: i64,
 }
 
-/// The level that last added a field to any record's extras.
-pub(crate) const LATEST_EXTRAS: FeatureLevel = FeatureLevel::new(5);
-
 /// One version of one of Kafka's schemas for a value.
 #[derive(Clone, Copy)]
 pub struct Schema {
@@ -81,8 +78,10 @@ impl Record {
 
     /// A field of a later level than the cluster's must have its default value.
     pub(crate) fn with_extras(self, extras: &impl Format) -> Self {
-        let is_old = hawser_format::check(extras, FeatureLevel::OLDEST).is_ok();
-        let level = if is_old { FeatureLevel::OLDEST } else { LATEST_EXTRAS };
+        let mut levels =
+            (FeatureLevel::OLDEST.get()..FeatureLevel::NEWEST.get()).map(FeatureLevel::new);
+        let oldest = levels.find(|&it| hawser_format::check(extras, it).is_ok());
+        let level = oldest.unwrap_or(FeatureLevel::NEWEST);
         Self { extras: Some(hawser_format::encode(extras, level)), ..self }
     }
 

@@ -53,7 +53,7 @@ impl Delivery {
             }
         }
         stretches.pop_if(|it| it.count == Some(0));
-        Snapshot { start: self.start(), stretches, letters: self.letters.clone().into() }
+        Snapshot { stretches, letters: self.letters.clone().into(), ..Snapshot::at(self.start()) }
     }
 
     pub fn start(&self) -> Offset {

@@ -5,7 +5,7 @@
 //! A snapshot is whole, and never a change to an earlier one. A record that is held appears as it was
 //! before its acquisition, so a new leader frees all locks and charges no attempt for them.
 
-use hawser_model::Offset;
+use hawser_model::{FeatureLevel, Offset};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Snapshot {
@@ -15,6 +15,9 @@ pub struct Snapshot {
     pub stretches: Vec<Stretch>,
     /// The dead letters that have yet to be written, oldest first. Their records are finished.
     pub letters: Vec<Letters>,
+    /// The `share.auto.offset.reset` by which the start was found, until a leader has confirmed that it
+    /// was in force. Nothing is delivered before that.
+    pub unconfirmed_reset: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,13 +43,19 @@ pub enum Cause {
 }
 
 hawser_format::schema! {
-    struct Snapshot { 0 start: Offset, 1 stretches: Vec<Stretch>, 2 letters: Vec<Letters> }
+    struct Snapshot {
+        0 start: Offset, 1 stretches: Vec<Stretch>, 2 letters: Vec<Letters>,
+        170 unconfirmed_reset: Option<String> [since 7],
+    }
     fixed Stretch { length: u64, count: Option<u16> }
     fixed Letters { first: Offset, length: u64, count: u16, cause: Cause }
     enum Cause { 0 Rejected, 1 OutOfAttempts }
 }
 
 impl Snapshot {
+    /// From this feature level on, [`Self::unconfirmed_reset`] can be stored.
+    pub const UNCONFIRMED_FROM: FeatureLevel = FeatureLevel::new(7);
+
     pub fn at(start: Offset) -> Self {
         Self { start, ..Self::default() }
     }

@@ -132,6 +132,11 @@ impl<'a> Context<'a> {
         self.env.ask(request, timeout, waiter);
     }
 
+    /// Like [`Self::ask`], for a waiter that is no request.
+    pub fn ask_for(&mut self, waiter: Waiter, request: admin::Request, timeout: Duration) {
+        self.env.ask(request, timeout, waiter);
+    }
+
     /// Like [`Self::ask`], for a change.
     pub fn change(&mut self, place: Option<usize>, request: admin::Request, timeout: Duration) {
         let waiter = place.map_or(Waiter::Nobody, |place| self.begin_wait(place).into());

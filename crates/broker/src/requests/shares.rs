@@ -348,6 +348,7 @@ impl Shares {
                 unreachable!("a request is answered where its rights are known")
             }
             ShareTask::Queue(id, task) => self.queues.resume(cx, id, task, outcome),
+            ShareTask::ConfirmStarts => self.queues.confirm_starts(cx, outcome.answer().is_some()),
             ShareTask::EndInquiry(serial) => self.bounds.end(cx.out(), serial, None),
         }
     }

@@ -77,8 +77,11 @@ pub fn life_of_a_share_state() -> Vec<Entry> {
         count: 5,
         cause,
     });
-    let snapshot =
-        Snapshot { start: Offset::new(9), stretches: stretches.into(), letters: letters.into() };
+    let snapshot = Snapshot {
+        stretches: stretches.into(),
+        letters: letters.into(),
+        ..Snapshot::at(Offset::new(9))
+    };
     stage.sync_share(scans, (3, 2), Some((epoch, snapshot)));
     stage.act(|groups, context| groups.delete(context, GROUP)).unwrap();
     stage.log

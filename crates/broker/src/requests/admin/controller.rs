@@ -106,7 +106,7 @@ impl<'a, 'b> Admin<'a, 'b> {
         rights: &'a Rights,
         exchange: &'a mut Exchange,
     ) -> Self {
-        exchange.began.get_or_insert_with(|| monotonic_time(cx.view));
+        exchange.began.get_or_insert_with(|| cx.view.monotonic_time());
         Self { view: cx.view, rights, author, cx, exchange }
     }
 
@@ -136,7 +136,7 @@ impl<'a, 'b> Admin<'a, 'b> {
             let began = self.exchange.began.expect("the handler has run");
             let is_confirmed =
                 self.barrier(WAIT_FOR_METADATA)? || self.view.agreed_since >= Some(began);
-            let waited = monotonic_time(self.view) - began;
+            let waited = self.view.monotonic_time() - began;
             if !is_confirmed && waited < MIN_TIMEOUT {
                 // Each try is as long as all before it, in case the controller is only slow.
                 self.cx.ask(
@@ -266,11 +266,6 @@ impl<'a, 'b> Admin<'a, 'b> {
         self.exchange.is_audited |= hawser_access::audit::is_change(&request);
         self.cx.change(Some(slot), request, kafka::timeout(timeout_ms).max(MIN_TIMEOUT));
     }
-}
-
-/// Unlike [`View::now`], it goes on during a pause.
-fn monotonic_time(view: &View) -> Instant {
-    view.clock.reading(view.config.boot).taken_at
 }
 
 fn unanswered() -> Rejection {

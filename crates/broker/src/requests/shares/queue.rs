@@ -62,6 +62,8 @@ pub struct Queue {
     terms: Terms,
     kept_until: Instant,
     phase: Phase,
+    /// See [`Snapshot::unconfirmed_reset`].
+    unconfirmed_reset: Option<String>,
     reading: Reading,
     post: Post,
     /// No lock ends before this time.
@@ -143,6 +145,7 @@ impl Queue {
             letters_charge: None,
             kept_until: view.now() + LINGER,
             phase: Phase::Loading,
+            unconfirmed_reset: None,
             reading: Reading::default(),
             post: Post::default(),
             next_expiry: None,
@@ -242,7 +245,9 @@ impl Queue {
         is_for_fetch: bool,
     ) -> Option<(Batch, Range<Offset>)> {
         let (reader, rules) = (Reader { is_for_fetch, ..self.reader(config) }, rules(config));
-        let Phase::Serving(_, delivery) = &mut self.phase else { return None };
+        let (Phase::Serving(_, delivery), None) = (&mut self.phase, &self.unconfirmed_reset) else {
+            return None;
+        };
         let earliest =
             self.home.find(cx).filter(|_| !self.link.is_stalled(cx.view.now()))?.1.log.earliest();
         for _ in 0..MOST_HOLES {
@@ -275,6 +280,7 @@ impl Queue {
     pub fn offered_bytes(&self, cx: &Context, config: &ShareConfig, enough: usize) -> usize {
         let (Phase::Serving(_, delivery), rules) = (&self.phase, rules(config)) else { return 0 };
         let next = delivery.next_available(&rules, Offset::ZERO);
+        let next = next.filter(|_| self.unconfirmed_reset.is_none());
         let Some(records) = next.and_then(|it| self.reader(config).offered(cx, it)) else {
             return 0;
         };
@@ -330,7 +336,7 @@ impl Queue {
         self.post.obstacle.as_deref()
     }
 
-    pub fn sync(&mut self, serial: u64, now: Instant) -> Option<Sync> {
+    pub fn sync(&mut self, serial: u64, view: &View) -> Option<Sync> {
         let update = match &self.phase {
             Phase::Loading => None,
             Phase::Starting(..) => return None,
@@ -340,10 +346,13 @@ impl Queue {
                     in_flight: delivery.in_flight(),
                     obstacle: self.post.obstacle.clone(),
                 };
-                Some(Update { epoch: *epoch, snapshot: delivery.snapshot(), activity })
+                let is_storable = view.cluster.feature_level() >= Snapshot::UNCONFIRMED_FROM;
+                let unconfirmed_reset = self.unconfirmed_reset.clone().filter(|_| is_storable);
+                let snapshot = Snapshot { unconfirmed_reset, ..delivery.snapshot() };
+                Some(Update { epoch: *epoch, snapshot, activity })
             }
         };
-        self.link.note_sending(serial, now);
+        self.link.note_sending(serial, view.now());
         let version = Version { leader_epoch: self.home.epoch, serial };
         Some(Sync {
             partition: self.home.partition,
@@ -361,13 +370,15 @@ impl Queue {
                 self.phase = match snapshot {
                     Some(snapshot) => {
                         self.terms.reset = None;
+                        self.unconfirmed_reset.clone_from(&snapshot.unconfirmed_reset);
                         self.post = Post::with_stored(snapshot.waiting_letters());
                         Phase::Serving(epoch, Delivery::restore(&snapshot))
                     }
-                    None => Phase::Starting(
-                        epoch,
-                        Start::new(cx, cx.view.share_config(&self.group).reset),
-                    ),
+                    None => {
+                        let reset = cx.view.share_config(&self.group).reset;
+                        self.unconfirmed_reset = Some(reset.to_string());
+                        Phase::Starting(epoch, Start::new(cx, reset))
+                    }
                 };
                 self.link.note_answer(cx.out(), self.link.last_sent(), now);
                 // The coordinator still counts the records that the last leader had in flight.
@@ -384,6 +395,24 @@ impl Queue {
         }
         self.needs_review = true;
         true
+    }
+
+    pub fn awaits_confirmation(&self) -> bool {
+        self.unconfirmed_reset.is_some() && matches!(self.phase, Phase::Serving(..))
+    }
+
+    /// The metadata has every change that was acknowledged before the start was found.
+    pub fn confirm_start(&mut self, cx: &mut Context) {
+        let reset = cx.view.share_config(&self.group).reset;
+        if let Phase::Serving(epoch, _) = self.phase
+            && self.unconfirmed_reset.take().is_some_and(|it| it != reset.to_string())
+        {
+            self.terms = terms(cx.view, &self.group, true);
+            self.phase = Phase::Starting(epoch, Start::new(cx, reset));
+            let now = cx.view.now();
+            self.link.note_answer(cx.out(), self.link.last_sent(), now);
+        }
+        self.note_change(true);
     }
 
     pub fn resume(&mut self, cx: &mut Context, task: QueueTask, outcome: Outcome) {
@@ -446,6 +475,7 @@ impl Queue {
             self.has_changed |= before != (self.post.obstacle.clone(), delivery.waiting_letters());
             has_work = self.has_changed
                 || !self.link.is_answered()
+                || self.unconfirmed_reset.is_some()
                 || before.1 > 0
                 || self.next_expiry.is_some();
         }

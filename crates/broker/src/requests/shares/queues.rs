@@ -22,6 +22,7 @@ use super::home::Home;
 use super::letters::Office;
 use super::queue::{Budget, Queue, Reads, Taken};
 use super::reading::Room;
+use super::start::Confirmations;
 use crate::coordinators::coordinator_of;
 use crate::requests::context::Context;
 use crate::waiter::{Outcome, QueueId, QueueTask, RequestItem};
@@ -42,6 +43,7 @@ pub struct Queues {
     /// Numbers the queues, their syncs and their dead letters. So a sync is later than all that an earlier
     /// queue of its partition has sent.
     last_serial: u64,
+    confirmations: Confirmations,
     reads: Reads,
     office: Office,
 }
@@ -104,6 +106,9 @@ impl Queues {
         } else {
             self.hindered.remove(&id)
         };
+        if queue.awaits_confirmation() {
+            self.confirmations.want(id);
+        }
         self.changed.extend(queue.has_changed.then_some(id));
         self.to_review.extend(std::mem::take(&mut queue.needs_review).then_some(id));
         // What is overdue stays so until the queue has been reviewed, and its sync sent.
@@ -282,6 +287,12 @@ impl Queues {
         self.with(cx, id, |queue, cx| queue.resume(cx, task, outcome));
     }
 
+    pub fn confirm_starts(&mut self, cx: &mut Context, is_answered: bool) {
+        for id in self.confirmations.end_wait(cx, is_answered) {
+            self.with(cx, id, Queue::confirm_start);
+        }
+    }
+
     pub fn take_verdict(&mut self, cx: &mut Context, group: &str, synced: Synced) {
         let Synced { partition, version, verdict } = synced;
         let home = self.find(partition, group).map(|it| it.home);
@@ -351,12 +362,13 @@ impl Queues {
     }
 
     pub fn send(&mut self, cx: &mut Context) {
+        self.confirmations.begin_round_if_due(cx);
         let mut by_group = BTreeMap::<_, Vec<_>>::new();
         for id in std::mem::take(&mut self.changed) {
             let serial = self.next_serial();
             self.with(cx, id, |queue, cx| {
                 queue.has_changed = false;
-                let sync = queue.sync(serial, cx.view.now());
+                let sync = queue.sync(serial, cx.view);
                 sync.into_iter()
                     .for_each(|it| by_group.entry(queue.group.clone()).or_default().push(it));
             });

@@ -1,18 +1,28 @@
 //! Finds where a group starts in a partition that it has never read.
+//!
+//! # Invariant
+//!
+//! A start is stored at once, so that no later leader takes a later one. But the group's configs may
+//! have been changed unheard, so nothing is delivered until the metadata has been [confirmed](Confirmations).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::dynamic::share::{Reset, ShareConfig};
 use hawser_model::{Instant, Offset, Timestamp};
+use hawser_protocol::peer::admin::Request;
 use hawser_storage::TimeQuery;
 
 use super::home::Home;
 use crate::disks::Query;
 use crate::replicas::Leading;
 use crate::requests::context::Context;
-use crate::waiter::{Outcome, QueueTask};
+use crate::waiter::{Outcome, QueueId, QueueTask, ShareTask};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Each wait for the controller is as long as all before it, within these bounds.
+const SHORTEST_WAIT: Duration = Duration::from_millis(250);
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Start {
     /// The group starts at the first record with this timestamp or a later one. `None` for the log's end.
@@ -79,5 +89,41 @@ impl Start {
 
     pub fn next_review(&self) -> Option<Instant> {
         self.paused_until
+    }
+}
+
+/// The queues that wait to know that this broker has every change that was acknowledged before their
+/// starts were found. Those that wait together share one barrier.
+#[derive(Default)]
+pub struct Confirmations {
+    waiting: BTreeSet<QueueId>,
+    /// Those for which a barrier is under way, and when the first was asked for, on the monotonic clock.
+    round: Option<(BTreeSet<QueueId>, Instant)>,
+}
+
+impl Confirmations {
+    pub fn want(&mut self, id: QueueId) {
+        if self.round.as_ref().is_none_or(|it| !it.0.contains(&id)) {
+            self.waiting.insert(id);
+        }
+    }
+
+    pub fn begin_round_if_due(&mut self, cx: &mut Context) {
+        if self.round.is_none() && !self.waiting.is_empty() {
+            self.round = Some((std::mem::take(&mut self.waiting), cx.view.monotonic_time()));
+            cx.ask_for(ShareTask::ConfirmStarts.into(), Request::Barrier, SHORTEST_WAIT);
+        }
+    }
+
+    /// Returns the queues that are confirmed. While no controller answers, most brokers stand for one.
+    pub fn end_wait(&mut self, cx: &mut Context, is_answered: bool) -> BTreeSet<QueueId> {
+        let (ids, began) = self.round.take().expect("a barrier has one outcome");
+        if is_answered || cx.view.agreed_since >= Some(began) {
+            return ids;
+        }
+        let wait = (cx.view.monotonic_time() - began).clamp(SHORTEST_WAIT, LONGEST_WAIT);
+        cx.ask_for(ShareTask::ConfirmStarts.into(), Request::Barrier, wait);
+        self.round = Some((ids, began));
+        BTreeSet::new()
     }
 }

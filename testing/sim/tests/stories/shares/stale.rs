@@ -84,10 +84,11 @@ fn a_leader_that_has_not_heard_of_the_topic_for_letters_confirms_no_rejection() 
     assert_eq!(sim.consume(letters), ["bad"]);
 }
 
-/// See `journal/bugs/cut-off-coordinator-starts-a-group-by-old-configs.md`.
-#[test]
-#[should_panic(expected = "the job was skipped")]
-fn no_start_is_found_while_neither_the_leader_nor_the_coordinator_has_heard_of_the_configs() {
+/// [`C`] is leader and coordinator, and hears no controller. It answers the group's first fetch after one job
+/// has been written, and these configs have been set.
+fn first_fetch_while_cut_off(
+    configs: &[(&'static str, &'static str)],
+) -> (Sim, PartitionId, Worker, ObstacleId) {
     let (mut sim, ..) = depot(&[], &[]);
     let jobs = sim.create_partition([C, A, B]);
     subscribe(&mut sim, jobs, &[]);
@@ -95,10 +96,42 @@ fn no_start_is_found_while_neither_the_leader_nor_the_coordinator_has_heard_of_t
     sim.write(&Parcel::plain(jobs, "job"));
     let mut ann = Worker::at(&mut sim, C, "ann", jobs);
     let delay = sim.hold(|it| it.to == C && matches!(it.message, Some(Message::ToBroker(_))));
-    configure_group(&mut sim, &[EARLIEST]);
+    configure_group(&mut sim, configs);
     ann.next.max_wait_ms = 100;
     assert_eq!(ann.fetch(&mut sim, 9), Ok(vec![]));
+    (sim, jobs, ann, delay)
+}
+
+#[test]
+fn no_start_is_found_while_neither_the_leader_nor_the_coordinator_has_heard_of_the_configs() {
+    let (mut sim, _, mut ann, delay) = first_fetch_while_cut_off(&[EARLIEST]);
     sim.clear(delay);
     sim.run_for(seconds(1));
     assert_eq!(ann.drain(&mut sim), ["job"], "the job was skipped");
+}
+
+#[test]
+fn the_next_leader_keeps_an_unconfirmed_start_unless_the_configs_had_changed() {
+    for (configs, due) in [(&[EARLIEST][..], &["job", "later"][..]), (&[], &["later"])] {
+        let (mut sim, jobs, ..) = first_fetch_while_cut_off(configs);
+        sim.write(&Parcel::plain(jobs, "later"));
+        sim.kill(C, Crash);
+        let leader = sim.run_until_led_by_another_than(jobs, C);
+        sim.run_for(seconds(1));
+        let mut bob = Worker::at(&mut sim, leader, "bob", jobs);
+        bob.next.max_wait_ms = 500;
+        assert_eq!(bob.drain(&mut sim), due);
+    }
+}
+
+#[test]
+fn a_group_starts_while_no_controller_answers() {
+    let (mut sim, jobs, mut truck) = depot(&[], &[EARLIEST]);
+    sim.write(&truck.pack("job"));
+    sim.lose(|it| matches!(it.message, Some(Message::ToBroker(_))));
+    let mut ann = Worker::at(&mut sim, A, "ann", jobs);
+    ann.next.max_wait_ms = 100;
+    assert_eq!(ann.fetch(&mut sim, 9), Ok(vec![]));
+    sim.run_for(seconds(9));
+    assert_eq!(ann.drain(&mut sim), ["job"]);
 }
