@@ -12,4 +12,6 @@ Repair replaces the replica that is cut off after its grace, if another broker c
 
 **Not built.** A new replica's broker could ping all the partition's others, and the leader wait for its word before it ends the move.
 
-**Test.** None.
+The controller cannot do it alone: brokers report only broken links, so it cannot tell a whole one from one that was never tried.
+
+**Test.** `a_short_move_across_a_link_that_was_never_used_costs_no_replica` is expected to fail.

@@ -374,3 +374,18 @@ fn a_broker_keeps_one_object_of_horizons_through_restarts_and_a_damaged_one_prov
 
     assert!(!lost.in_doubt(&[]).is_empty());
 }
+
+/// See `journal/bugs/restore-doubts-all-during-a-first-upload.md`.
+#[test]
+#[should_panic(expected = "whole transactions are in doubt")]
+fn a_topic_whose_first_upload_is_under_way_puts_no_transaction_of_other_topics_in_doubt() {
+    let mut lost = Lost::after_writes(1);
+    (0..2).for_each(|it| lost.upload(it, lost.logs[it].len()));
+    lost.upload(2, 5);
+    lost.vouch(Vec::new());
+
+    let mut in_doubt = lost.in_doubt(&[]);
+
+    in_doubt.retain(|it| lost.transactions[it.0].parts.iter().all(|part| part.0 < 2));
+    assert!(in_doubt.is_empty(), "{} parts of whole transactions are in doubt", in_doubt.len());
+}

@@ -446,3 +446,18 @@ fn a_leader_whose_followers_cannot_reach_each_other_is_not_spare() {
 
     assert!(!status(&mut sim, A).spare_brokers.contains(&A));
 }
+
+/// See `journal/bugs/drain-can-outrun-a-broken-link.md`.
+#[test]
+#[should_panic(expected = "the move has cost a replica")]
+fn a_short_move_across_a_link_that_was_never_used_costs_no_replica() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
+    sim.write(&truck.pack("kept"));
+    cut(&mut sim, B, D);
+
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_for(seconds(6));
+    sim.write(&truck.pack("next"));
+
+    assert_eq!(sim.partition(scans).in_sync().count(), 3, "the move has cost a replica");
+}
