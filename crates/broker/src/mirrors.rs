@@ -97,6 +97,13 @@ impl Mirrors {
                 };
                 Answer::Logs(led.into_iter().enumerate().map(locate).collect())
             }
+            Call::FindLacking(led) => {
+                let if_lacking = |led| {
+                    let (leading, log) = find(env.view, replicas, led)?;
+                    (log.has_loss || !leading.log.gaps().is_empty()).then_some(log)
+                };
+                Answer::Logs(led.into_iter().map(if_lacking).collect())
+            }
             Call::Append(runs) => {
                 let append = |(place, run)| append(env, replicas, run, || wait(place));
                 Answer::Logs(runs.into_iter().enumerate().map(append).collect())

@@ -20,6 +20,8 @@ pub enum Call {
     Locate(Vec<Led>),
     /// The same, also for partitions that take no copies now.
     Peek(Vec<Led>),
+    /// Answered with [`Answer::Logs`], of only those that have a gap or a loss. It reads nothing.
+    FindLacking(Vec<Led>),
     /// The source has compacted each up to that offset. Answered with no [`Answer::Logs`].
     AllowCompaction(Vec<(Led, Offset)>),
     /// Answered with [`Answer::Logs`], once the batches are committed. The log start offset moves even if they are

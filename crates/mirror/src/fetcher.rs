@@ -49,6 +49,8 @@ pub struct Task {
     pub is_purged: bool,
     /// See [`hawser_model::metadata::Origin::trimmed`].
     pub was_trimmed: bool,
+    /// See [`CopiedLog::has_loss`]. A task that changes is located anew, so even an idle copy halts.
+    pub has_loss: bool,
     pub segments: SourceSegments,
 }
 

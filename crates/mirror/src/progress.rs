@@ -25,6 +25,7 @@ pub const DENIED_TOPICS: &str = "the source may hide topics that match; allow th
 pub const UNHEARD_DISKS: &str = "the source may hide topics that match on a broker or disk that does not answer, \
                                  or that Kafka before 4.0 cannot list; bring that back, or allow the mirror's user \
                                  every name that --topics matches, or spell out each name there";
+const LACKING: &str = "its leader here lacks records that were copied; see `hawser status`";
 const RECENTLY: Duration = Duration::from_secs(5);
 
 /// What one broker knows of a mirror. It has none of the secrets.
@@ -51,6 +52,9 @@ pub struct Report {
     /// What would become [`Origin::tails`], of the partitions that are `equal`.
     #[serde(default)]
     pub tails: BTreeMap<String, BTreeSet<u64>>,
+    /// The partitions that this broker leads without all that was copied, whatever a comparison once found.
+    #[serde(default)]
+    pub lacking: Vec<String>,
 }
 
 /// By group, topic and partition: where a group goes its own way here, with the last offset that was copied, if any.
@@ -147,6 +151,11 @@ impl Progress {
         if progress.topics.is_empty() && progress.faults.is_empty() {
             progress.problems.push(NO_TOPIC.to_owned());
         }
+        let mut lacking = reports.iter().flat_map(|it| &it.lacking);
+        progress.problems.extend(lacking.next().map(|first| match lacking.count() {
+            0 => format!("{first}: {LACKING}"),
+            more => format!("{first} and {more} more: {LACKING}"),
+        }));
         progress.add_groups(surveys, reports);
         progress.blind_spots.clone_from(&surveys.after.blind_spots);
         progress.unserved_groups.clone_from(&surveys.after.unserved_groups);

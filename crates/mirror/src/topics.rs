@@ -155,6 +155,7 @@ pub fn tasks(
                 is_purged: is_purged(topic),
                 segments,
                 was_trimmed: topic.mirrored().is_some_and(|it| it.trimmed.contains(&index)),
+                has_loss: topic.partitions[index as usize].losses().next().is_some(),
             };
             tasks.entry(leader).or_default().insert(key, task);
         }

@@ -127,6 +127,7 @@ fn answer(input: &[u8]) {
                 is_compacted,
                 is_purged: false,
                 was_trimmed: true,
+                has_loss: false,
                 segments: Default::default(),
             },
         )]

@@ -13,6 +13,7 @@ use std::time::Duration;
 use hawser_access::Operation::{Create, Describe};
 use hawser_access::{Resource, Rights};
 use hawser_model::metadata::Topic;
+use hawser_protocol::kafka::client::CLIENT_ID;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::{MetadataRequest, MetadataResponse};
 use hawser_protocol::kafka::{ErrorCode, Header, Response, TopicRef};
@@ -20,7 +21,7 @@ use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
 use self::cache::MetadataCache;
 use self::departed::Departed;
-use self::describe::{Question, describe};
+use self::describe::{Question, describe, listed};
 use self::extras::Extras;
 use self::slices::{Asking, SharedAnswer, Slices};
 use super::connections::Connection;
@@ -102,7 +103,14 @@ impl Responder {
             is_told_of_departed: lists_departed
                 && (names_topics || self.departed.has_just_left(view, sender.source.opened_at)),
         };
-        let (question, denied) = remove_denied(view, &rights, question, may_create);
+        let (question, denied) = match question {
+            None if header.client_id.as_deref() == Some(CLIENT_ID)
+                && view.cluster.has_set_aside() =>
+            {
+                (visible(&rights, view.cluster.topics()), Vec::new())
+            }
+            _ => remove_denied(view, &rights, question, may_create),
+        };
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
         let audience = self.departed.audience(view, listener, asking.is_told_of_departed);
         let extras = Extras {
@@ -235,7 +243,6 @@ fn remove_denied(
     question: Question,
     may_create: bool,
 ) -> (Question, Vec<(TopicRef, ErrorCode)>) {
-    let is_visible = |name: &str| rights.allows(Describe, Resource::Topic(name));
     let is_allowed = |name: &str| {
         let would_create = may_create && is_missing(view, name);
         rights.check(Describe, Resource::Topic(name)).is_ok()
@@ -252,11 +259,13 @@ fn remove_denied(
             let denied = denied.collect();
             (Some(named), denied)
         }
-        None => {
-            let visible = view.cluster.topics().filter(|topic| is_visible(&topic.name));
-            (Some(visible.map(|topic| TopicRef::Name(text(&topic.name))).collect()), Vec::new())
-        }
+        None => (visible(rights, listed(view)), Vec::new()),
     }
+}
+
+fn visible<'a>(rights: &Rights, topics: impl Iterator<Item = &'a Topic>) -> Question {
+    let visible = topics.filter(|it| rights.allows(Describe, Resource::Topic(&it.name)));
+    Some(visible.map(|it| TopicRef::Name(text(&it.name))).collect())
 }
 
 /// The topics that a request will have created, for the audit log.

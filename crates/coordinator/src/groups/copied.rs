@@ -95,7 +95,9 @@ impl Groups {
         let mut all = Vec::from_iter(all.into_iter().map(holding));
         for (name, group) in &self.groups {
             let (mut copied, mut own) = (Vec::new(), Vec::new());
-            for (id, last, is_mirrors) in group.share_copies().filter(|it| is_wanted(it.0)) {
+            for (id, last, is_mirrors) in
+                group.share_copies(context.cluster).filter(|it| is_wanted(it.0))
+            {
                 if is_mirrors { &mut copied } else { &mut own }.push((id, last));
             }
             all.extend((copied.len() + own.len() > 0).then(|| (name.to_string(), copied, own)));

@@ -122,12 +122,14 @@ impl ShareStates {
 
     /// Each partition that has a start, with the last that a mirror has copied, and whether nothing has happened since.
     pub fn copies(&self) -> impl Iterator<Item = (PartitionId, Option<Offset>, bool)> {
-        self.all.iter().filter_map(|(&partition, (Stored { snapshot, copied, .. }, _))| {
-            Some((
-                partition,
-                *copied,
-                copied.map(Snapshot::at).as_ref() == Some(snapshot.as_ref()?),
-            ))
+        let started = self.all.iter().filter(|(_, (it, _))| it.snapshot.is_some());
+        started.map(|(&partition, (it, _))| (partition, it.copied, !self.has_own(partition)))
+    }
+
+    /// Whether the partition has a start, or more, that no mirror has copied.
+    pub fn has_own(&self, partition: PartitionId) -> bool {
+        self.all.get(&partition).is_some_and(|(Stored { snapshot, copied, .. }, _)| {
+            snapshot.is_some() && *snapshot != copied.map(Snapshot::at)
         })
     }
 

@@ -194,8 +194,10 @@ fn a_quota_outlasts_a_restart_and_holds_from_the_first_request() -> Result<()> {
 pub fn spoil(disk: &std::path::Path, value: &[u8]) -> Result<()> {
     for (path, bytes) in contents(disk) {
         let at = bytes.windows(value.len()).position(|window| window == value);
-        at.map(|at| std::fs::write(path, [&bytes[..at], b"R", &bytes[at + 1..]].concat()))
-            .transpose()?;
+        if let Some(at) = at {
+            let file = std::fs::File::options().write(true).open(path)?;
+            std::os::unix::fs::FileExt::write_all_at(&file, b"R", at as u64)?;
+        }
     }
     Ok(())
 }

@@ -55,6 +55,7 @@ impl Rig {
                     is_compacted,
                     is_purged: false,
                     was_trimmed: true,
+                    has_loss: false,
                     segments: Default::default(),
                 },
             )]

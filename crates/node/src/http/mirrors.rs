@@ -63,6 +63,7 @@ async fn reports(
     for it in reports.iter_mut() {
         if !may_see(&rights, it.topics.keys().chain(it.forks.keys()), it.moved.keys()) {
             (it.topics, it.equal, it.moved, it.forks, it.closed, it.tails) = Default::default();
+            it.lacking.clear();
         }
         // They may name anything of the source's.
         if !rights.allows(Alter, Resource::Cluster) {

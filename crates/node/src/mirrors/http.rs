@@ -81,7 +81,25 @@ impl Mirrors {
             forks,
             closed,
             tails,
+            lacking: self.lacking(cluster, name),
         }
+    }
+
+    /// See [`Report::lacking`].
+    fn lacking(&self, cluster: &Cluster, name: &str) -> Vec<String> {
+        let copied = topics::led(cluster, name, self.home.id).filter(|it| !it.1.0.is_closure());
+        let (names, led): (Vec<_>, Vec<_>) =
+            copied.map(|(it, (_, index), led)| ((&it.name, index), led)).unzip();
+        if led.is_empty() {
+            return Vec::new();
+        }
+        // A broker that does not answer has stopped, and vouches for none.
+        let are_lacking = match self.home.call(Call::FindLacking(led)).blocking_recv() {
+            Ok((Answer::Logs(logs), _)) => Vec::from_iter(logs.iter().map(Option::is_some)),
+            _ => vec![true; names.len()],
+        };
+        let lacking = names.into_iter().zip(are_lacking).filter(|it| it.1);
+        lacking.map(|((topic, index), _)| format!("{topic}-{index}")).collect()
     }
 
     /// See [`Report::closed`].

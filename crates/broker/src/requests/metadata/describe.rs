@@ -14,8 +14,14 @@ use crate::config::ListenerId;
 use crate::requests::wire::{broker_id, broker_ids, text};
 use crate::view::View;
 
-/// The topics that a Metadata request asks for. `None` means all topics.
+/// The topics that a Metadata request asks for. `None` means all that are [`listed`].
 pub type Question = Option<BTreeSet<TopicRef>>;
+
+/// librdkafka would give a topic that is set aside to a consumer whose pattern matches it, although it is
+/// marked as internal.
+pub fn listed(view: &View) -> impl Iterator<Item = &Topic> {
+    view.cluster.topics().filter(|it| !it.is_set_aside())
+}
 
 /// Whom an answer is for, which decides the brokers that it lists and their addresses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +54,7 @@ pub fn describe(
     audience: &Audience,
     creation_errors: &BTreeMap<String, ErrorCode>,
 ) -> MetadataResponse {
-    let (cluster, listener) = (&view.cluster, audience.listener);
+    let listener = audience.listener;
     let describe_named = |named: &TopicRef| match (view.find_topic(named), named) {
         (Ok(topic), _) => describe_topic(view, topic, listener),
         (Err(code), TopicRef::Name(name)) => {
@@ -58,7 +64,7 @@ pub fn describe(
     };
     let topics = match question {
         Some(named) => named.iter().map(describe_named).collect(),
-        None => cluster.topics().map(|topic| describe_topic(view, topic, listener)).collect(),
+        None => listed(view).map(|topic| describe_topic(view, topic, listener)).collect(),
     };
     without_topics(view, describe_brokers(view, audience).collect()).with_topics(topics)
 }

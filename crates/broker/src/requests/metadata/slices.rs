@@ -20,7 +20,9 @@ use hawser_protocol::kafka::{Response, Rows, TopicRef};
 
 use super::cache::{ENCODES, Key, MetadataCache};
 use super::departed::Departed;
-use super::describe::{Question, describe_brokers, describe_topic, refusal, without_topics};
+use super::describe::{
+    Question, describe_brokers, describe_topic, listed, refusal, without_topics,
+};
 use super::extras::Extras;
 use crate::requests::context::{Context, Progress, respond};
 use crate::view::View;
@@ -167,7 +169,7 @@ impl Draft {
         let id = |topic: &Topic| TopicRef::Id(view.cluster.uuid_of(topic.id));
         let topics = match question {
             Some(named) => Vec::from_iter(named.iter().cloned()),
-            None => Vec::from_iter(view.cluster.topics().map(id)),
+            None => Vec::from_iter(listed(view).map(id)),
         };
         let (remaining, rows) = (topics.into_iter(), Rows::new(*version));
         Self { remaining, rows, brokers: BTreeMap::new(), spans_a_change: false }
@@ -198,7 +200,7 @@ impl Draft {
 }
 
 fn topics<'a>(view: &'a View, question: &'a Question) -> impl Iterator<Item = &'a Topic> {
-    let all = question.is_none().then(|| view.cluster.topics()).into_iter().flatten();
+    let all = question.is_none().then(|| listed(view)).into_iter().flatten();
     all.chain(question.iter().flatten().filter_map(|named| view.find_topic(named).ok()))
 }
 

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_model::metadata::Cluster;
 use hawser_model::{Offset, PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::share::{Sync, Synced, Verdict};
@@ -30,7 +31,9 @@ impl Group {
                 .membership
                 .share()
                 .and_then(|it| it.subscribed().get(&partition.topic).copied());
-            if self.share_states.is_outdated(scope, &sync, subscribed) {
+            if self.awaits_promotion(scope.cluster, partition) {
+                return Some(Synced { partition, version, verdict: Verdict::Absent });
+            } else if self.share_states.is_outdated(scope, &sync, subscribed) {
                 return sync.update.map(|_| Synced {
                     partition,
                     version,
@@ -65,11 +68,24 @@ impl Group {
     }
 
     /// Each partition that has a start, with the last that a mirror has copied, and whether it is still the mirror's.
-    pub fn share_copies(&self) -> impl Iterator<Item = (PartitionId, Option<Offset>, bool)> {
-        let is_empty = self.membership.count() == 0;
-        self.share_states
-            .copies()
-            .map(move |(id, copied, is_unchanged)| (id, copied, is_unchanged && is_empty))
+    pub fn share_copies(
+        &self,
+        cluster: &Cluster,
+    ) -> impl Iterator<Item = (PartitionId, Option<Offset>, bool)> {
+        let is_unread =
+            move |id| self.membership.count() == 0 || self.awaits_promotion(cluster, id);
+        let copies = self.share_states.copies();
+        copies.map(move |(id, copied, is_unchanged)| (id, copied, is_unchanged && is_unread(id)))
+    }
+
+    /// Whether the partition is a copy by which a reversal has replaced one of the group's topics. Its jobs are
+    /// being done at the source, so a member that has stayed or come back here gets none, unless the group is reset.
+    fn awaits_promotion(&self, cluster: &Cluster, partition: PartitionId) -> bool {
+        let copy = cluster.topic(partition.topic).filter(|it| it.mirrored().is_some());
+        let replaced = copy.and_then(|it| cluster.last_set_aside(&it.name));
+        replaced.zip(self.membership.share()).is_some_and(|(topic, group)| {
+            group.subscribed().contains_key(&topic.id) && !self.share_states.has_own(partition)
+        })
     }
 
     /// A mirror replaces and deletes only the starts that are still its own.
@@ -80,7 +96,8 @@ impl Group {
         gone: &[PartitionId],
     ) -> Result<(), ErrorCode> {
         let known = BTreeMap::from_iter(
-            self.share_copies().map(|(id, copied, is_mirrors)| (id, copied.filter(|_| is_mirrors))),
+            self.share_copies(scope.cluster)
+                .map(|(id, copied, is_mirrors)| (id, copied.filter(|_| is_mirrors))),
         );
         starts.retain(|id, start| known.get(id).is_none_or(|it| it.is_some_and(|it| it != *start)));
         self.make_room_for(scope, &starts)?;

@@ -4,9 +4,9 @@ use anyhow::Result;
 use hawser_harness::{Cluster, wait_until};
 use hawser_model::{Offset, Timestamp};
 use hawser_protocol::batch::Builder;
-use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::produce_request;
-use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest};
+use hawser_protocol::kafka::messages::{EndTxnRequest, MetadataRequest, ProduceRequest};
+use hawser_protocol::kafka::{ErrorCode, StrBytes};
 use hawser_protocol::peer::admin::{CutOver, Judged, MirrorChange, Request};
 
 use super::troubles::expect_trouble;
@@ -230,4 +230,48 @@ fn an_operators_request_may_name_200_000_partitions() -> Result<()> {
 
     assert_eq!(answer.to_string(), r#"{"Each":[{"Ok":null}]}"#);
     cluster.finish()
+}
+
+#[test]
+fn an_idle_copy_that_has_lost_a_record_is_not_promoted() -> Result<()> {
+    let (source, mut copy) = pair()?;
+    feed(&mut command(&source, "produce scans"), "doomed\n").and_then(|_| write(&source, 0..1))?;
+    // After a restart it has no batch in memory.
+    catch_up(&copy).and_then(|()| copy.down()).and_then(|()| copy.up())?;
+    catch_up(&copy)?;
+    copy.node(1).disks.iter().try_for_each(|disk| crate::command_line::spoil(disk, b"doomed"))?;
+    let mut reader = command(&copy, "consume scans --from 10").spawn()?;
+    let found = wait_until("the gap", || say(&copy, "status").is_err());
+    reader.kill().and_then(|()| reader.wait())?;
+    found?;
+
+    let refusal = crate::complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
+
+    assert!(refusal.contains("scans-0: its leader here lacks records"), "{refusal}");
+    crate::shell::elect_unclean(|it| say(&copy, it), "scans 0")?;
+    super::expect_status(&copy, "an unclean election in this cluster")?;
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn no_transaction_is_in_doubt_only_in_a_topic_that_the_source_has_deleted() -> Result<()> {
+    let (source, copy) = pair()?;
+    say(&source, "topic create bills --partitions 1")?;
+    let (mut broker, id) = (Connection::to(source.bootstrap())?, StrBytes::from("billing"));
+    let producer = client::open_a_transaction(&mut broker, &id, "debit")?;
+    client::write_in_a_transaction(&mut broker, (id.clone(), producer), "bills", "credit")?;
+    let commit = EndTxnRequest::default().with_transactional_id(id.into()).with_committed(true);
+    assert_eq!(broker.call(&commit.with_producer_id(producer.to_wire().into()), 5)?.error_code, 0);
+    let bills = || say(&copy, "consume bills --until end");
+    wait_until("the credit", || bills().is_ok_and(|it| it == "credit\n"))?;
+    say(&source, "topic delete bills")?;
+    // Each look at the source is a round, and these take the other topic's cut past the transaction.
+    (0..5).try_for_each(|_| super::expect_status(&copy, "bills"))?;
+    source.kill(1)?;
+
+    let said = say(&copy, "mirror promote old --force")?;
+
+    assert!(!said.contains("In doubt"), "{said}");
+    assert!(bills()? == "credit\n" && super::values(&copy)?.contains("debit"));
+    copy.finish()
 }

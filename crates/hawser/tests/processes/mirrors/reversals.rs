@@ -7,7 +7,10 @@ use hawser_protocol::batch::Builder;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::client::produce_request;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
-use hawser_protocol::kafka::messages::{EndTxnRequest, MetadataRequest, TopicName};
+use hawser_protocol::kafka::messages::share_fetch_request::FetchTopic;
+use hawser_protocol::kafka::messages::{
+    EndTxnRequest, MetadataRequest, ShareFetchRequest, TopicName,
+};
 use serde_json::json;
 
 use super::access::{administer, pair_with_writers};
@@ -17,6 +20,7 @@ use super::{catch_up, pair, values, write};
 use crate::client::{self, Connection};
 use crate::complaint_of;
 use crate::security::password;
+use crate::share_members::{GROUP, beat, joining};
 use crate::shell::{ask, command, feed, numbers, say};
 
 fn reversal_from(second: &Cluster) -> String {
@@ -279,5 +283,49 @@ fn no_acl_opens_a_replaced_topic() -> Result<()> {
         format!("consume {} --until end", done["set_aside"]["scans"].as_str().unwrap_or_default());
     administer(&first, &read)?;
     complaint_of(&mut first.hawser("auditor", &read));
+    first.finish().and(second.finish())
+}
+
+/// The first offset that a new session of the share member is given.
+fn first_job(site: &Cluster, max_wait_ms: i32) -> Result<Option<i64>> {
+    beat(site, &joining("ann"))?;
+    let mut broker = Connection::to(site.bootstrap())?;
+    let topic = MetadataRequestTopic::default().with_name(Some(TopicName("scans".into())));
+    let lookup = MetadataRequest::default().with_topics(Some(vec![topic]));
+    let topic = FetchTopic::default().with_topic_id(broker.call(&lookup, 12)?.topics[0].topic_id);
+    let mut fetch = ShareFetchRequest::default().with_group_id(Some(GROUP.into()));
+    (fetch.member_id, fetch.max_records, fetch.max_wait_ms) = (Some("ann".into()), 1, max_wait_ms);
+    fetch.topics.push(topic.with_partitions(vec![Default::default()]));
+    let rows = broker.call(&fetch, 2)?.responses.into_iter().flat_map(|it| it.partitions);
+    Ok(rows.flat_map(|it| it.acquired_records).map(|it| it.first_offset).next())
+}
+
+#[test]
+fn a_share_member_that_outlives_a_reversal_goes_on_where_the_other_site_has_stopped() -> Result<()>
+{
+    let (first, second) = pair()?;
+    say(&second, "mirror promote old").and_then(|_| write(&second, 10..20))?;
+    let finish =
+        |end| say(&second, &format!("group reset {GROUP} --share --topic scans --to {end}"));
+    finish(12).and_then(|_| beat(&first, &joining("ann")))?;
+
+    say(&first, &reversal_from(&second)).and_then(|_| catch_up(&first))?;
+
+    assert_eq!(first_job(&first, 500)?, None);
+    finish(17).and_then(|_| say(&first, "mirror promote old"))?;
+    assert_eq!(first_job(&first, 30_000)?, Some(17));
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_replaced_topic_is_listed_only_to_the_command() -> Result<()> {
+    let (first, second) = pair()?;
+    say(&second, "mirror promote old")?;
+
+    say(&first, &reversal_from(&second)).and_then(|_| catch_up(&first))?;
+
+    let listing = feed(hawser_stock::kcat()?.args(["-L", "-b", first.bootstrap()]), "")?;
+    assert!(listing.contains("scans") && !listing.contains("__replaced"), "{listing}");
+    assert!(say(&first, "topic list")?.contains("__replaced.scans"));
     first.finish().and(second.finish())
 }

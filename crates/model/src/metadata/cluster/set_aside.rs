@@ -22,6 +22,11 @@ impl Cluster {
         self.last_topic = self.last_topic.next();
     }
 
+    pub fn has_set_aside(&self) -> bool {
+        let first = self.topic_ids.range(Topic::SET_ASIDE_PREFIX.to_owned()..).next();
+        first.is_some_and(|it| Topic::is_set_aside_name(it.0))
+    }
+
     /// The last topic of this name that was set aside, unless it has been deleted.
     pub fn last_set_aside(&self, name: &str) -> Option<&Topic> {
         let start = Topic::aside_name(name, TopicId::new(u32::MAX));
