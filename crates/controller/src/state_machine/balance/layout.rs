@@ -37,6 +37,8 @@ pub struct Layout {
     pub partitions: Vec<Partition>,
     pub replicas: Vec<Replica>,
     pub peer_limit: Option<usize>,
+    /// While this is set, no step may make two brokers peers, in a cluster so large that this matters.
+    pub keeps_peers: bool,
     /// By [`Level`].
     bins: [Bins; 3],
     /// How many leaders or replicas a topic has on a broker. Topics of one partition are left out.
@@ -275,7 +277,8 @@ impl Layout {
         let (peers, most) = (|it: usize| self.brokers[it].peers.len(), most_peers(limit));
         let for_others = if peers(broker) < limit { 2 * limit } else { most };
         let new = self.new_peers(replica, broker);
-        new.clone().all(|it| peers(it) < for_others && peers(broker) + new.clone().count() <= most)
+        let has_room = |it| peers(it) < for_others && peers(broker) + new.clone().count() <= most;
+        new.clone().all(|it| !self.keeps_peers && has_room(it))
     }
 
     /// The brokers of the partition's other replicas.

@@ -2,7 +2,8 @@
 //!
 //! It takes the bins that are far from their shares, worst first, and pairs each with those that are
 //! furthest off the other way. Leaders go first, since a change of leader copies nothing, and again last,
-//! since they can be only where the replicas are.
+//! since they can be only where the replicas are. Each peer costs a broker messages for good, so a bin gets
+//! steps that add peers only if it is still far from its share after all others.
 //!
 //! # Invariant
 //!
@@ -211,12 +212,25 @@ impl Planner {
     }
 
     fn begin(&mut self, goal: Goal) -> Option<Job> {
-        let (layout, Goal { level, bin, .. }) = (&self.layout, goal);
-        let work_before = self.work;
+        let (layout, work_before) = (&self.layout, self.work);
         if self.must_stop() || !self.is_due(goal) {
             return None;
         }
         let began = goal.standing(layout);
+        self.layout.keeps_peers = layout.peer_limit.is_some() && goal.level != Leaders;
+        let partners = self.partners(goal, began);
+        Some(Job {
+            goal,
+            began,
+            steps_before: self.undo.len(),
+            work_before,
+            partners,
+            failures: (0, self.work),
+        })
+    }
+
+    fn partners(&mut self, goal: Goal, began: Standing) -> Vec<usize> {
+        let (layout, Goal { level, bin, .. }) = (&self.layout, goal);
         let mut partners: Vec<_> = match level {
             Leaders => layout.brokers[bin].peers.keys().copied().collect(),
             Brokers | Disks => (0..layout.bins(level).count()).collect(),
@@ -233,14 +247,7 @@ impl Planner {
             ranked.select_nth_unstable_by(most, |a, b| b.0.total_cmp(&a.0));
             partners = ranked[..most].iter().map(|it| it.1).collect();
         }
-        Some(Job {
-            goal,
-            began,
-            steps_before: self.undo.len(),
-            work_before,
-            partners,
-            failures: (0, self.work),
-        })
+        partners
     }
 
     /// Pairs the job's bin with one partner. Returns the job unless it is over.
@@ -249,10 +256,14 @@ impl Planner {
         let promises = job.partners.iter().map(|&it| promise(&self.layout, goal, began, it));
         let best = promises.enumerate().max_by(|a, b| a.1.total_cmp(&b.1));
         self.work += 8 * job.partners.len() as u64;
-        let goes_on = !goal.is_met(&self.layout, self.tolerance, began)
-            && !self.must_stop()
-            && self.work - job.failures.1 < MOST_IDLE_WORK;
+        let is_met = goal.is_met(&self.layout, self.tolerance, began);
+        let goes_on = !is_met && !self.must_stop() && self.work - job.failures.1 < MOST_IDLE_WORK;
         let Some((position, _)) = best.filter(|&(_, promise)| goes_on && promise > 0.0) else {
+            if self.layout.keeps_peers && self.is_due(goal) && !is_met {
+                self.layout.keeps_peers = false;
+                let partners = self.partners(goal, began);
+                return Some(Job { partners, failures: (0, self.work), ..job });
+            }
             if !goal.has_progressed(&self.layout, self.tolerance, began) {
                 self.take_back(job.steps_before);
                 job.failures.1 = job.work_before;

@@ -230,8 +230,12 @@ impl Rig {
         brokers.map(|it| partitions.iter().filter(|&&id| is_on(id, it.id)).count()).collect()
     }
 
-    pub fn most_peers(&self) -> usize {
+    pub fn peers(&self) -> impl Iterator<Item = usize> {
         let brokers = self.pending.cluster().brokers();
-        brokers.map(|it| self.pending.index().broker(it.id).peers.len()).max().unwrap()
+        brokers.map(|it| self.pending.index().broker(it.id).peers.len())
+    }
+
+    pub fn most_peers(&self) -> usize {
+        self.peers().max().unwrap()
     }
 }

@@ -239,6 +239,23 @@ fn new_brokers_in_a_large_cluster_get_their_share_from_few_peers() {
 }
 
 #[test]
+fn evening_out_a_new_topic_adds_hardly_any_peers() {
+    for seed in 0..12 {
+        let (brokers, racks) = ([30, 30, 70, 20][seed % 4], [0, 10, 3][seed % 3]);
+        let mut rig = Rig::new(seed as u64, brokers, racks, 12, &Settings::default());
+        let partitions = rig.create(133 * brokers, 3);
+        rig.load(&partitions, 10.0 * MB * f64::from(brokers), 0.7);
+        let before: usize = rig.peers().sum();
+
+        rig.run(4);
+
+        let after: usize = rig.peers().sum();
+        assert!(after <= before + before / 10, "{seed}: {before} peers became {after}");
+        assert!(rig.skews().iter().all(|&it| it < 1.2), "{seed}: {:?}", rig.skews());
+    }
+}
+
+#[test]
 fn a_rebalance_ends_although_uneven_racks_put_the_mean_out_of_reach() {
     let settings = Settings { balance_delay: Duration::from_secs(3600), ..Settings::default() };
     let mut rig = Rig::new(0, 5, 3, 2, &settings);
