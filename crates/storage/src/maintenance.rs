@@ -46,6 +46,7 @@ use crate::commits::{Commits, rewrite};
 use crate::files::Files;
 use crate::folder::Label;
 use crate::fs::Space;
+use crate::name::JournalId;
 use crate::pacer::{Class, Cost, Pacer};
 use crate::reserve::Grant;
 
@@ -88,6 +89,28 @@ pub struct Maintenance {
     holdings: Holdings,
     /// Set while a survey must come before any other job.
     due_survey: Option<Occasion>,
+    /// The journal's results when maintenance last looked for work. What it has seen and put off needs no wake-up.
+    seen: Sight,
+}
+
+/// What the journal changes that can give maintenance work, or make it more urgent.
+#[derive(Default, PartialEq, Eq)]
+struct Sight {
+    head: JournalId,
+    garbage: usize,
+    has_new_marks: bool,
+    waits_for_checkpoint: bool,
+}
+
+impl Sight {
+    fn of(catalog: &Catalog, commits: &Commits) -> Self {
+        Self {
+            head: catalog.head().file,
+            garbage: catalog.garbage.len(),
+            has_new_marks: catalog.has_new_marks,
+            waits_for_checkpoint: commits.waits_for_checkpoint(catalog),
+        }
+    }
 }
 
 /// What a survey follows.
@@ -169,6 +192,7 @@ impl Maintenance {
             next_survey: now,
             holdings: Holdings::of(catalog),
             due_survey: None,
+            seen: Sight::default(),
         }
     }
 
@@ -180,13 +204,11 @@ impl Maintenance {
     /// Whether a group commit or the sealing of a file may have given maintenance new work.
     pub fn follows_journal(&self, catalog: &Catalog, commits: &Commits) -> bool {
         let is_waiting = !self.fills.is_empty() || !self.compactor.is_empty();
-        let needs_checkpoint =
-            catalog.has_new_marks || commits.files_awaiting_checkpoint(catalog) > 0;
-        let has_sealed = self.sorter.head != catalog.head().file;
-        is_waiting || has_sealed || !catalog.garbage.is_empty() || needs_checkpoint
+        is_waiting || self.seen != Sight::of(catalog, commits)
     }
 
     pub fn next_job(&mut self, pacer: &mut Pacer, cx: &mut Context) -> Option<Job> {
+        self.seen = Sight::of(cx.catalog, cx.commits);
         if self.sorter.note_head(cx.catalog.head().file, cx.now.instant) {
             self.sorter.ask_for_saves(cx);
             self.needs_survey = true;
