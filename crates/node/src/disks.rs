@@ -1,21 +1,24 @@
-//! Opens a broker's disks and runs each on I/O threads of its own.
+//! Opens a broker's disks and runs their work queues: the [journals] on threads that they share, and
+//! each other queue on a thread of its own.
 //!
 //! # Invariant
 //!
-//! Only a disk's own threads ever wait for it. A disk's `Opening` event reaches the broker before
+//! Only the threads of work queues ever wait for a disk. A disk's `Opening` event reaches the broker before
 //! its `Opened` or `Unreadable` event, and those come before any of its completions. No two sessions
 //! that have not failed are of disks with the same id. A disk that is too full to be opened is
 //! `Unreadable` once, so that the broker does not wait for it, and `Opening` again once it is open.
 
 pub mod folders;
 pub mod fstab;
+mod journals;
 pub mod mounts;
 pub mod pressure;
+mod roster;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -30,17 +33,17 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use self::folders::Folders;
+use self::journals::{Journal, Journals};
+use self::roster::Visit;
 use crate::api::{DiskHealth, DiskPhase};
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::pace::{Seat, Timetable, sleep_until};
+use crate::pace::{Seat, Timetable};
 use crate::{clock, process, shortage, threads};
 
 /// A look at a path that has taken this long, and is overtaken by a later one, hangs in another folder.
 const LOOK_HANGS_AFTER: Duration = Duration::from_secs(2);
-/// A disk counts those that share its device this often.
-const SEAT_LASTS: Duration = Duration::from_secs(1);
 static CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 const REPLACED: &str = "another disk has taken its path";
@@ -50,7 +53,7 @@ pub struct Disks {
     configured: Vec<PathBuf>,
     options: Options,
     settings: Settings,
-    timetable: Timetable,
+    pub journals: Arc<Journals>,
     folders: Arc<Folders>,
     events: Mailbox<Event>,
     metrics: Arc<Metrics>,
@@ -118,7 +121,7 @@ impl Disks {
             configured: config.disks.clone(),
             options,
             settings,
-            timetable,
+            journals: Journals::new(timetable),
             folders,
             events,
             metrics,
@@ -276,11 +279,9 @@ impl Disks {
                 Err(error) if folder.was_interrupted() => shortage::wait_to_reopen(&error),
                 recovered => {
                     let (disk, found) = recovered?;
-                    return Ok(OpenedDisk {
-                        disk: Arc::new(disk.on_device(self.device_under(path))),
-                        found,
-                        folder,
-                    });
+                    let disk = disk.on_device(self.device_under(path));
+                    let disk = Arc::new(disk.waking(WorkQueue::Journal, self.journals.waker(slot)));
+                    return Ok(OpenedDisk { disk, found, folder });
                 }
             }
             report();
@@ -303,18 +304,14 @@ impl Disks {
         (session.phase, session.disk) = (DiskPhase::Open, Arc::downgrade(&disk));
         session.awaits_space = false;
         drop(sessions);
+        self.seat_journals();
         self.report(slot, DiskEvent::Opened(Box::new(found)));
-        for work_queue in WorkQueue::ALL {
+        for kind in WorkQueue::ALL {
             let (disks, disk, folder) = (Arc::clone(self), Arc::clone(&disk), Arc::clone(&folder));
-            let (name, path) = (format!("{work_queue:?}-{}", slot.0), path.to_owned());
-            threads::spawn_when_possible(&name.to_lowercase(), move || {
-                let failure = disks.run_work_queue(slot, disk, work_queue);
-                if let Some(reason) = failure.filter(|_| folder.was_interrupted()) {
-                    shortage::wait_to_reopen(&reason);
-                    // This is refused if an operator was quicker.
-                    drop(disks.open(&path));
-                }
-            });
+            let (path, failure) = (path.to_owned(), OnceLock::new());
+            let queue = Arc::new(Queue { disks, slot, path, disk, folder, kind, failure });
+            let name = format!("{kind:?}-{}", slot.0).to_lowercase();
+            threads::spawn_when_possible(&name, move || queue.run());
         }
     }
 
@@ -355,50 +352,20 @@ impl Disks {
         Ok(())
     }
 
-    /// Returns once the disk has failed: with the reason, if it was this queue that reported it.
-    fn run_work_queue(
-        &self,
-        slot: DiskSlot,
-        disk: Arc<Disk>,
-        work_queue: WorkQueue,
-    ) -> Option<String> {
-        let (mut completions, mut failure) = (Vec::new(), None);
-        let (mut seat, mut seated_at) = (self.seat_of(slot), clock::instant());
-        loop {
-            let now = clock::now();
-            if now.instant - seated_at > SEAT_LASTS {
-                (seat, seated_at) = (self.seat_of(slot), now.instant);
-            }
-            let next_beat = self.timetable.next_beat(seat);
-            let worked = work(&disk, work_queue, now, &mut completions);
-            let has_fsynced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
-            for completion in &completions {
-                if let Completion::Failed { reason } = completion {
-                    self.note_failure(slot, reason);
-                    failure = Some(reason.clone());
-                }
-            }
-            let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
-            self.events.send_all(completions.drain(..).map(event));
-            if has_fsynced {
-                sleep_until(next_beat);
-            }
-            if !worked && !disk.wait(work_queue, clock::now()) {
-                return failure;
-            }
-        }
-    }
-
-    /// Among the open disks of its file system. One in memory has none, and sits alone.
-    fn seat_of(&self, slot: DiskSlot) -> Seat {
-        let (sessions, own) = (self.sessions.lock(), slot.0 as usize);
+    /// Places each open disk among those of its file system. One in memory has none, and sits alone.
+    fn seat_journals(&self) {
+        let sessions = self.sessions.lock();
         let device =
             |it: &DiskSession| it.identity.filter(|_| it.phase == DiskPhase::Open).map(|it| it.0);
-        let shares =
-            |it: &&DiskSession| device(it).is_some() && device(it) == device(&sessions[own]);
-        let count = |sessions: &[DiskSession]| sessions.iter().filter(shares).count() as u32;
         let disks_per_core = sessions.iter().filter_map(device).count() as f64 / *CORES as f64;
-        Seat { number: count(&sessions[..own]), disks: count(&sessions).max(1), disks_per_core }
+        let open = (0..).zip(&*sessions).filter(|(_, it)| it.phase == DiskPhase::Open);
+        let seats = open.map(|(slot, own)| {
+            let shares = |it: &&DiskSession| device(it).is_some() && device(it) == device(own);
+            let count = |sessions: &[DiskSession]| sessions.iter().filter(shares).count() as u32;
+            let (number, disks) = (count(&sessions[..slot as usize]), count(&sessions).max(1));
+            (DiskSlot(slot), Seat { number, disks, disks_per_core })
+        });
+        self.journals.seat(seats.collect());
     }
 
     fn give_up(&self, slot: DiskSlot, reason: String) {
@@ -408,11 +375,69 @@ impl Disks {
 
     fn note_failure(&self, slot: DiskSlot, reason: &str) {
         self.sessions.lock()[slot.0 as usize].phase = DiskPhase::Failed(reason.to_owned());
+        self.seat_journals();
         self.metrics.disk_failures.inc();
     }
 
     fn report(&self, slot: DiskSlot, event: DiskEvent) {
         self.events.send(Event::Disk { slot, event });
+    }
+}
+
+/// One work queue of an open disk.
+struct Queue {
+    disks: Arc<Disks>,
+    slot: DiskSlot,
+    path: PathBuf,
+    disk: Arc<Disk>,
+    folder: Arc<RetryingFileSystem>,
+    kind: WorkQueue,
+    /// Why the disk has failed, if it was this queue that reported it.
+    failure: OnceLock<String>,
+}
+
+impl Queue {
+    fn run(self: Arc<Self>) {
+        if self.kind == WorkQueue::Journal {
+            return Arc::clone(&self.disks.journals).join(self.slot, self);
+        }
+        while self.work().has_worked || self.disk.wait(self.kind, clock::now()) {}
+        self.end();
+    }
+
+    fn work(&self) -> Visit {
+        let (slot, mut completions) = (self.slot, Vec::new());
+        let has_worked = work(&self.disk, self.kind, clock::now(), &mut completions);
+        let has_fsynced = completions.iter().any(|it| matches!(it, Completion::Durable { .. }));
+        for completion in &completions {
+            if let Completion::Failed { reason } = completion {
+                self.disks.note_failure(slot, reason);
+                self.failure.get_or_init(|| reason.clone());
+            }
+        }
+        let event = |completion| Event::Disk { slot, event: DiskEvent::Completed(completion) };
+        self.disks.events.send_all(completions.into_iter().map(event));
+        Visit { has_worked, has_fsynced, ..Visit::default() }
+    }
+}
+
+impl Journal for Queue {
+    fn visit(&self) -> Option<Visit> {
+        let visit = self.work();
+        let not_before = self.disk.next_turn(self.kind).unwrap_or_default();
+        (!self.disk.is_stopped()).then_some(Visit { not_before, ..visit })
+    }
+
+    fn end(self: Arc<Self>) {
+        let failure = self.failure.get().filter(|_| self.folder.was_interrupted()).cloned();
+        let (disks, path) = (Arc::clone(&self.disks), self.path.clone());
+        // The disk must let go of its folder first.
+        drop(self);
+        if let Some(reason) = failure {
+            shortage::wait_to_reopen(&reason);
+            // This is refused if an operator was quicker.
+            drop(disks.open(&path));
+        }
     }
 }
 

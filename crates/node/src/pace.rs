@@ -53,6 +53,12 @@ const MOST_TURNS: u32 = 4;
 /// and the kernel nearly as long again.
 const TURNS_PER_COMMIT_OF_A_CORE: f64 = 4.0;
 
+fn hx(name: &str, default: f64) -> f64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
+static HX: std::sync::LazyLock<[f64; 7]> = std::sync::LazyLock::new(|| [
+    hx("HX_SHIFT", 0.25), hx("HX_BEAT", 1.0), hx("HX_WAIT", 0.0), hx("HX_MOST", 16.0), hx("HX_PHASE", 0.0), hx("HX_LOOKS", 4.0), hx("HX_EARLY", 0.0)]);
+
 /// The timetable, for the threads that follow it.
 #[derive(Clone, Default)]
 pub struct Timetable(Arc<Mutex<Lengths>>);
@@ -89,6 +95,11 @@ pub struct Pace {
     window_start: Instant,
     heard: Set<ConnectionId>,
     peers: Set<NodeId>,
+    core_wait: Duration,
+    stretched: Duration,
+    second_start: Instant,
+    heard_in_second: Set<ConnectionId>,
+    has_thin_crowd: bool,
 }
 
 impl Lengths {
@@ -96,6 +107,7 @@ impl Lengths {
     /// ended. While the usual beat has a turn for each, all disks begin together, since a write waits for the last of three.
     fn beat_of(self, seat: Seat) -> (Duration, Duration) {
         let (phase, turns) = (self.round / 2 + self.look * 2 / 3, seat.disks.min(MOST_TURNS));
+        let phase = if HX[4] > 0.0 && self.look * 2 < self.round { self.round.mul_f64(HX[4]) } else { phase };
         if seat.disks_per_core > 1.0 && !self.beat.is_zero() {
             let least = self.turn.mul_f64(TURNS_PER_COMMIT_OF_A_CORE * seat.disks_per_core);
             return (self.beat * least.as_nanos().div_ceil(self.beat.as_nanos()) as u32, phase);
@@ -111,6 +123,11 @@ impl Timetable {
     pub fn next_beat(&self, seat: Seat) -> Instant {
         let (period, phase) = self.0.lock().beat_of(seat);
         next_multiple(period, phase)
+    }
+
+    /// How long a journal's thread may take from a beat on, and still have no write miss a round.
+    pub fn shift(&self) -> Duration {
+        self.0.lock().round.mul_f64(HX[0])
     }
 
     /// It comes between two looks, so that each side finds what the other has just left for it.
@@ -147,13 +164,34 @@ impl Pace {
         let (round, beat) = (settings.batching_interval, settings.fsync_interval);
         let settings = Lengths { round, look: round / 2, beat, turn: beat / 2, relay: round / 2 };
         let (next_round, has_looked, window_start, heard, peers) = Default::default();
-        Self { timetable, settings, next_round, has_looked, window_start, heard, peers }
+        Self { timetable, settings, next_round, has_looked, window_start, heard, peers,
+            core_wait: Default::default(), stretched: Default::default(), second_start: Default::default(), heard_in_second: Default::default(), has_thin_crowd: false }
+    }
+
+    pub fn note_core_wait(&mut self, wait: Duration) {
+        self.core_wait = (self.core_wait * 7 + wait) / 8;
+        let wanted = self.core_wait.mul_f64(HX[2]);
+        let (least, most) = (self.settings.round, self.settings.round.mul_f64(HX[3]));
+        let longer = (self.stretched * 2).max(least);
+        if wanted >= longer && longer <= most {
+            self.stretched = longer;
+        } else if wanted < self.stretched / 2 {
+            self.stretched = if self.stretched > least { self.stretched / 2 } else { Duration::ZERO };
+        }
     }
 
     pub fn begin_step(&mut self, events: &[Event], now: Instant) {
         if now - self.window_start >= WINDOW {
             *self.timetable.0.lock() = self.lengths();
             self.window_start = now;
+            if self.heard_in_second.len() < CROWD {
+                self.heard_in_second.extend(self.heard.iter().copied());
+            }
+            if now - self.second_start >= 10 * WINDOW {
+                self.has_thin_crowd = self.heard_in_second.len() >= CROWD;
+                self.second_start = now;
+                self.heard_in_second.clear();
+            }
             self.heard.clear();
             self.peers.clear();
         }
@@ -186,7 +224,7 @@ impl Pace {
             next_look = self.timetable.next_look();
             yield_now().await;
             if clock::instant() < self.next_round {
-                mailbox.receive_only(is_replication, events);
+                mailbox.receive_only(|it| is_replication(it) || HX[6] > 0.0 && matches!(it, Event::Disk { .. }), events);
             }
         }
         self.has_looked = !events.is_empty();
@@ -196,13 +234,14 @@ impl Pace {
         let (Lengths { round, beat, turn, relay, .. }, crowd) = (self.settings, self.heard.len());
         let intervals =
             1 << (self.peers.len() / PEERS_PER_INTERVAL).clamp(1, MAX_INTERVALS).ilog2();
-        if crowd < CROWD {
+        let is_stretched = self.has_thin_crowd && self.stretched >= round * intervals.max(2);
+        if crowd < CROWD && !is_stretched {
             Lengths::default()
-        } else if intervals > 1 {
-            let round = round * intervals;
+        } else if intervals > 1 || is_stretched {
+            let round = (round * intervals).max(self.stretched);
             // Whoever turns the beat off means it.
-            let beat = if beat.is_zero() { beat } else { beat.max(round) };
-            Lengths { round, look: round / 4, beat, turn, relay }
+            let beat = if beat.is_zero() { beat } else { beat.max(round).mul_f64(HX[1]) };
+            Lengths { round, look: round.div_f64(HX[5]), beat, turn, relay }
         } else {
             let divisor = (FULL_CROWD / (crowd * 3 / 4).next_power_of_two()) as u32;
             let [round, beat, turn, relay] = [round, beat, turn, relay].map(|it| it / divisor);

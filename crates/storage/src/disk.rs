@@ -11,6 +11,7 @@ use std::io;
 use std::mem::take;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, MutexGuard};
+use std::task::Waker;
 
 use hawser_model::{DiskId, Instant, Now};
 use parking_lot::{Condvar, Mutex};
@@ -44,6 +45,8 @@ pub struct Disk {
 struct Bell {
     has_rung: Mutex<bool>,
     sleeper: Condvar,
+    /// Told instead, for a queue that has no thread of its own.
+    waker: Option<Waker>,
 }
 
 impl Disk {
@@ -74,6 +77,12 @@ impl Disk {
     /// Puts the disk on the schedule of a device that it may share with others.
     pub fn on_device(mut self, device: Device) -> Self {
         self.machine.get_mut().expect("no thread has used it yet").pacer = Pacer::on(device);
+        self
+    }
+
+    /// Has the `waker` told whenever the queue may have work, so that no thread need [wait](Self::wait) for it.
+    pub fn waking(mut self, queue: WorkQueue, waker: Waker) -> Self {
+        self.bells[queue as usize].waker = Some(waker);
         self
     }
 
@@ -135,14 +144,18 @@ impl Disk {
         }
         let bell = &self.bells[queue as usize];
         let mut has_rung = bell.has_rung.lock();
-        if !*has_rung && !self.is_stopped.load(Ordering::Acquire) {
+        if !*has_rung && !self.is_stopped() {
             match timeout {
                 Some(timeout) => _ = bell.sleeper.wait_for(&mut has_rung, timeout),
                 None => bell.sleeper.wait(&mut has_rung),
             }
         }
         *has_rung = false;
-        !self.is_stopped.load(Ordering::Acquire)
+        !self.is_stopped()
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Acquire)
     }
 
     /// Makes every `wait` return false.
@@ -193,6 +206,9 @@ impl Disk {
 
     fn ring(&self, queue: WorkQueue) {
         let bell = &self.bells[queue as usize];
+        if let Some(waker) = &bell.waker {
+            return waker.wake_by_ref();
+        }
         *bell.has_rung.lock() = true;
         bell.sleeper.notify_one();
     }

@@ -35,21 +35,20 @@ impl Pressure {
         Self { cores, schedule, totals, held_share, reported_at }
     }
 
-    pub fn end_step(&mut self, writes_wait: impl FnOnce() -> bool, now: Instant) {
+    /// Returns how long the thread has waited for a core in each turn, whenever that has been measured anew.
+    pub fn end_step(&mut self, writes_wait: impl FnOnce() -> bool, now: Instant) -> Option<Duration> {
         let time = now - self.reported_at;
         if time < REPORT_INTERVAL {
-            return;
+            return None;
         }
         let weight = time.div_duration_f64(HELD_MEMORY).min(1.0);
         self.held_share += weight * (f64::from(u8::from(writes_wait())) - self.held_share);
         let totals = self.read_totals().unwrap_or(self.totals);
         let [waited, turns] = [0, 1].map(|it| totals[it].saturating_sub(self.totals[it]));
-        self.cores.report(
-            Duration::from_nanos(waited / turns.max(1)),
-            self.held_share > HELD_SHARE,
-            now,
-        );
+        let core_wait = Duration::from_nanos(waited / turns.max(1));
+        self.cores.report(core_wait, self.held_share > HELD_SHARE, now);
         (self.totals, self.reported_at) = (totals, now);
+        Some(core_wait)
     }
 
     fn read_totals(&self) -> Option<[u64; 2]> {

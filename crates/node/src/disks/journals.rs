@@ -1,0 +1,150 @@
+//! The threads that write the journals of all of a broker's disks, as the [`Roster`] says.
+//!
+//! # Invariant
+//!
+//! There are as many threads as journals, so any number of disks can hang. A journal that is waiting
+//! has a thread that is awake, or one whose alarm is set for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+use std::thread::{self, Thread};
+
+use hawser_broker::DiskSlot;
+use hawser_model::Instant;
+use parking_lot::{Mutex, MutexGuard};
+
+use super::roster::{Roster, Visit};
+use crate::clock;
+use crate::pace::{Seat, Timetable};
+
+pub trait Journal: Send + Sync {
+    /// Does one piece of its work. `None` once the disk has failed.
+    fn visit(&self) -> Option<Visit>;
+
+    /// Follows the last visit, on a thread that no other journal needs.
+    fn end(self: Arc<Self>);
+}
+
+pub struct Journals {
+    timetable: Timetable,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    roster: Roster,
+    journals: BTreeMap<DiskSlot, Arc<dyn Journal>>,
+    seats: BTreeMap<DiskSlot, Seat>,
+    awake: usize,
+    /// The last is woken first, since its caches are the warmest.
+    asleep: Vec<Sleeper>,
+}
+
+struct Sleeper {
+    thread: Thread,
+    alarm: Option<Instant>,
+}
+
+struct Call(Arc<Journals>, DiskSlot);
+
+impl Wake for Call {
+    fn wake(self: Arc<Self>) {
+        let Self(journals, slot) = &*self;
+        let mut guard = journals.state.lock();
+        let state = &mut *guard;
+        if state.roster.call(*slot, || journals.next_beat(&state.seats, *slot)) {
+            journals.wake_enough(guard);
+        }
+    }
+}
+
+impl Journals {
+    pub fn new(timetable: Timetable) -> Arc<Self> {
+        Arc::new(Self { timetable, state: Mutex::default() })
+    }
+
+    /// Tells that this journal may have work.
+    pub fn waker(self: &Arc<Self>, slot: DiskSlot) -> Waker {
+        Arc::new(Call(Arc::clone(self), slot)).into()
+    }
+
+    pub fn seat(&self, seats: BTreeMap<DiskSlot, Seat>) {
+        self.state.lock().seats = seats;
+    }
+
+    /// Finds another thread for the journals that wait behind one that has become slow.
+    pub fn relieve(&self) {
+        self.wake_enough(self.state.lock());
+    }
+
+    /// Adds a journal, and the calling thread. Returns when that or any other journal has ended.
+    pub fn join(&self, slot: DiskSlot, journal: Arc<dyn Journal>) {
+        let mut state = self.state.lock();
+        state.roster.add(slot);
+        state.journals.insert(slot, journal);
+        state.awake += 1;
+        loop {
+            let now = clock::instant();
+            let Some(slot) = state.roster.take(now) else {
+                self.sleep(&mut state, now);
+                continue;
+            };
+            let journal = Arc::clone(&state.journals[&slot]);
+            let next_beat = self.next_beat(&state.seats, slot);
+            self.wake_enough(state);
+            let visit = journal.visit();
+            state = self.state.lock();
+            let Some(mut visit) = visit else {
+                state.roster.remove(slot);
+                state.journals.remove(&slot);
+                state.awake -= 1;
+                self.wake_enough(state);
+                return journal.end();
+            };
+            if visit.has_fsynced {
+                visit.not_before = visit.not_before.max(next_beat);
+            }
+            state.roster.give_back(slot, visit, clock::instant());
+        }
+    }
+
+    fn next_beat(&self, seats: &BTreeMap<DiskSlot, Seat>, slot: DiskSlot) -> Instant {
+        seats.get(&slot).map_or_else(Instant::default, |&seat| self.timetable.next_beat(seat))
+    }
+
+    fn sleep(&self, state: &mut MutexGuard<State>, now: Instant) {
+        let (thread, set) = (thread::current(), state.alarm());
+        let alarm = state.roster.next_due(now).filter(|&due| set.is_none_or(|set| due < set));
+        let id = thread.id();
+        state.awake -= 1;
+        state.asleep.push(Sleeper { thread, alarm });
+        MutexGuard::unlocked(state, || match alarm {
+            Some(alarm) => thread::park_timeout(alarm - now),
+            None => thread::park(),
+        });
+        // Whoever woke it has counted it already.
+        if let Some(place) = state.asleep.iter().rposition(|it| it.thread.id() == id) {
+            state.asleep.remove(place);
+            state.awake += 1;
+        }
+    }
+
+    fn wake_enough(&self, mut state: MutexGuard<State>) {
+        let (shift, now, mut woken) = (self.timetable.shift(), clock::instant(), Vec::new());
+        while state.awake < state.roster.threads_needed(shift, state.alarm(), now)
+            && let Some(sleeper) = state.asleep.pop()
+        {
+            state.awake += 1;
+            woken.push(sleeper.thread);
+        }
+        drop(state);
+        woken.iter().for_each(Thread::unpark);
+    }
+}
+
+impl State {
+    fn alarm(&self) -> Option<Instant> {
+        self.asleep.iter().filter_map(|it| it.alarm).min()
+    }
+}
