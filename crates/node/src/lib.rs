@@ -18,7 +18,8 @@
 //! | `handshakes`, `peer-handshakes`, `certificates` | the TLS handshakes of clients and of the peer port, and the reloading of TLS files |
 //! | `lobby` | the handshakes and logins of a crowd of new clients instead, at a lower priority |
 //! | `jwks` | fetches the keys that sign OAuth tokens |
-//! | `journal-N`, `maintenance-N`, `reads-N` | the work queues of disk N |
+//! | `journal-N` | the journals of all disks, with only as many threads awake as those need |
+//! | `maintenance-N`, `reads-N` | the other work queues of disk N |
 //! | `tiering`, `object-store` | tiered storage's operations, and their requests to the store, if there is one |
 //! | `mirror-*` | a mirror's requests to its source, if the cluster has one |
 //! | `founding` | looks for the order to found a cluster, until the controller has one |

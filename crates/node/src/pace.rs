@@ -20,44 +20,44 @@
 //! A few clients cannot fill a round, and are likely to be waiting for their responses. Without a crowd
 //! everything is therefore taken as it comes.
 //!
+//! A broker with many peers has many small things to do in each round. While it is [short of cores](scarcity), its
+//! rounds are stretched, and at the worst it keeps to them for a [thin crowd](crowd) too.
+//!
 //! # Invariant
 //!
 //! The time of day decides only where in its period something falls. Whatever that clock does, nothing is
 //! further off than its length.
 
+mod crowd;
+mod scarcity;
+
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use hawser_broker::{ConnectionId, Effect, Event};
+use hawser_broker::{Effect, Event};
 use hawser_model::{Instant, NodeId, Set};
 use hawser_protocol::peer::Channel;
 use parking_lot::Mutex;
 use tokio::task::yield_now;
 
+use self::crowd::{CROWD, Crowd, FULL_CROWD};
+use self::scarcity::Scarcity;
 use crate::config::ProcessSettings;
 use crate::mailbox::Mailbox;
 use crate::{clock, rest};
 
-/// There is a crowd if this many connections send requests within one [`WINDOW`].
-const CROWD: usize = 48;
-/// For a smaller crowd the timetable is shorter, roughly in proportion.
-const FULL_CROWD: usize = 256;
 const WINDOW: Duration = Duration::from_millis(100);
 /// A round costs a message to every peer. So it lasts one batching interval for every this many that
 /// were sent live replication traffic in the last window.
 const PEERS_PER_INTERVAL: usize = 3;
-const MAX_INTERVALS: usize = 8;
+const MAX_INTERVALS: usize = 4;
+/// No round is stretched beyond this, or the broker would be marked as slow beside others that are not.
+const LONGEST_STRETCHED: Duration = Duration::from_millis(16);
 /// Any further disks of a device share these turns.
 const MOST_TURNS: u32 = 4;
 /// A core that has several disks begins a group commit in every this many turns. A small one takes it up to 0.3 ms,
 /// and the kernel nearly as long again.
 const TURNS_PER_COMMIT_OF_A_CORE: f64 = 4.0;
-
-fn hx(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
-static HX: std::sync::LazyLock<[f64; 7]> = std::sync::LazyLock::new(|| [
-    hx("HX_SHIFT", 0.25), hx("HX_BEAT", 1.0), hx("HX_WAIT", 0.0), hx("HX_MOST", 16.0), hx("HX_PHASE", 0.0), hx("HX_LOOKS", 4.0), hx("HX_EARLY", 0.0)]);
 
 /// The timetable, for the threads that follow it.
 #[derive(Clone, Default)]
@@ -93,13 +93,9 @@ pub struct Pace {
     /// Whether the step's events are those of a look.
     has_looked: bool,
     window_start: Instant,
-    heard: Set<ConnectionId>,
+    crowd: Crowd,
+    pub scarcity: Scarcity,
     peers: Set<NodeId>,
-    core_wait: Duration,
-    stretched: Duration,
-    second_start: Instant,
-    heard_in_second: Set<ConnectionId>,
-    has_thin_crowd: bool,
 }
 
 impl Lengths {
@@ -107,7 +103,6 @@ impl Lengths {
     /// ended. While the usual beat has a turn for each, all disks begin together, since a write waits for the last of three.
     fn beat_of(self, seat: Seat) -> (Duration, Duration) {
         let (phase, turns) = (self.round / 2 + self.look * 2 / 3, seat.disks.min(MOST_TURNS));
-        let phase = if HX[4] > 0.0 && self.look * 2 < self.round { self.round.mul_f64(HX[4]) } else { phase };
         if seat.disks_per_core > 1.0 && !self.beat.is_zero() {
             let least = self.turn.mul_f64(TURNS_PER_COMMIT_OF_A_CORE * seat.disks_per_core);
             return (self.beat * least.as_nanos().div_ceil(self.beat.as_nanos()) as u32, phase);
@@ -127,7 +122,7 @@ impl Timetable {
 
     /// How long a journal's thread may take from a beat on, and still have no write miss a round.
     pub fn shift(&self) -> Duration {
-        self.0.lock().round.mul_f64(HX[0])
+        self.0.lock().round / 4
     }
 
     /// It comes between two looks, so that each side finds what the other has just left for it.
@@ -163,48 +158,24 @@ impl Pace {
     pub fn new(timetable: Timetable, settings: &ProcessSettings) -> Self {
         let (round, beat) = (settings.batching_interval, settings.fsync_interval);
         let settings = Lengths { round, look: round / 2, beat, turn: beat / 2, relay: round / 2 };
-        let (next_round, has_looked, window_start, heard, peers) = Default::default();
-        Self { timetable, settings, next_round, has_looked, window_start, heard, peers,
-            core_wait: Default::default(), stretched: Default::default(), second_start: Default::default(), heard_in_second: Default::default(), has_thin_crowd: false }
-    }
-
-    pub fn note_core_wait(&mut self, wait: Duration) {
-        self.core_wait = (self.core_wait * 7 + wait) / 8;
-        let wanted = self.core_wait.mul_f64(HX[2]);
-        let (least, most) = (self.settings.round, self.settings.round.mul_f64(HX[3]));
-        let longer = (self.stretched * 2).max(least);
-        if wanted >= longer && longer <= most {
-            self.stretched = longer;
-        } else if wanted < self.stretched / 2 {
-            self.stretched = if self.stretched > least { self.stretched / 2 } else { Duration::ZERO };
-        }
+        let (next_round, has_looked, window_start, crowd, scarcity, peers) = Default::default();
+        Self { timetable, settings, next_round, has_looked, window_start, crowd, scarcity, peers }
     }
 
     pub fn begin_step(&mut self, events: &[Event], now: Instant) {
         if now - self.window_start >= WINDOW {
-            *self.timetable.0.lock() = self.lengths();
+            let crowd = self.crowd.end_window();
+            *self.timetable.0.lock() = self.lengths(crowd);
             self.window_start = now;
-            if self.heard_in_second.len() < CROWD {
-                self.heard_in_second.extend(self.heard.iter().copied());
-            }
-            if now - self.second_start >= 10 * WINDOW {
-                self.has_thin_crowd = self.heard_in_second.len() >= CROWD;
-                self.second_start = now;
-                self.heard_in_second.clear();
-            }
-            self.heard.clear();
             self.peers.clear();
         }
         if !self.has_looked {
             self.next_round = next_multiple(self.timetable.0.lock().round, Duration::ZERO);
         }
-        for event in events {
-            match event {
-                _ if self.heard.len() >= FULL_CROWD => break,
-                Event::Request { id, .. } => drop(self.heard.insert(id.connection)),
-                _ => {}
-            }
-        }
+        self.crowd.hear(events.iter().filter_map(|event| match event {
+            Event::Request { id, .. } => Some(id.connection),
+            _ => None,
+        }));
     }
 
     pub fn end_step(&mut self, effects: &[Effect]) {
@@ -224,24 +195,27 @@ impl Pace {
             next_look = self.timetable.next_look();
             yield_now().await;
             if clock::instant() < self.next_round {
-                mailbox.receive_only(|it| is_replication(it) || HX[6] > 0.0 && matches!(it, Event::Disk { .. }), events);
+                mailbox.receive_only(is_replication, events);
             }
         }
         self.has_looked = !events.is_empty();
     }
 
-    fn lengths(&self) -> Lengths {
-        let (Lengths { round, beat, turn, relay, .. }, crowd) = (self.settings, self.heard.len());
+    fn lengths(&self, crowd: usize) -> Lengths {
+        let Lengths { round, beat, turn, relay, .. } = self.settings;
         let intervals =
             1 << (self.peers.len() / PEERS_PER_INTERVAL).clamp(1, MAX_INTERVALS).ilog2();
-        let is_stretched = self.has_thin_crowd && self.stretched >= round * intervals.max(2);
-        if crowd < CROWD && !is_stretched {
+        let gathers_thin_crowd = intervals > 1 && self.scarcity.is_severe();
+        if crowd < CROWD && !(gathers_thin_crowd && self.crowd.has_gathered) {
             Lengths::default()
-        } else if intervals > 1 || is_stretched {
-            let round = (round * intervals).max(self.stretched);
+        } else if intervals > 1 {
+            let mut round = round * intervals;
+            for _ in 0..self.scarcity.level {
+                round *= if 2 * round <= LONGEST_STRETCHED { 2 } else { 1 };
+            }
             // Whoever turns the beat off means it.
-            let beat = if beat.is_zero() { beat } else { beat.max(round).mul_f64(HX[1]) };
-            Lengths { round, look: round.div_f64(HX[5]), beat, turn, relay }
+            let beat = if beat.is_zero() { beat } else { beat.max(round) };
+            Lengths { round, look: round / 4, beat, turn, relay }
         } else {
             let divisor = (FULL_CROWD / (crowd * 3 / 4).next_power_of_two()) as u32;
             let [round, beat, turn, relay] = [round, beat, turn, relay].map(|it| it / divisor);
@@ -257,7 +231,9 @@ fn is_replication(event: &Event) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use hawser_broker::RequestId;
+    use std::ops::Range;
+
+    use hawser_broker::{ConnectionId, RequestId};
     use hawser_model::BrokerEpoch;
     use hawser_protocol::kafka::messages::ApiKey;
     use hawser_protocol::kafka::{Header, Request, RequestBody};
@@ -266,12 +242,24 @@ mod tests {
 
     use super::*;
 
+    impl Timetable {
+        pub fn of(round_ms: u64) -> Self {
+            let round = Duration::from_millis(round_ms);
+            let lengths = Lengths { round, look: round / 4, beat: round, ..Lengths::default() };
+            Self(Arc::new(Mutex::new(lengths)))
+        }
+    }
+
     fn feed() -> Message {
         Message::Feed(Feed::Reset(Session { follower: BrokerEpoch::new(1), serial: 1 }))
     }
 
     /// The round and the beat, in microseconds.
     fn lengths_after(pace: &mut Pace, connections: u64, peers: u32) -> [u128; 2] {
+        lengths_after_hearing(pace, 0..connections, peers)
+    }
+
+    fn lengths_after_hearing(pace: &mut Pace, connections: Range<u64>, peers: u32) -> [u128; 2] {
         let send = |peer| Effect::Send { to: NodeId::new(peer), message: feed() };
         let ask = |connection| {
             let key = ApiKey::ApiVersions;
@@ -283,7 +271,7 @@ mod tests {
             }
         };
         pace.end_step(&Vec::from_iter((1..=peers).chain(1..=peers).map(send)));
-        pace.begin_step(&Vec::from_iter((0..connections).map(ask)), pace.window_start);
+        pace.begin_step(&Vec::from_iter(connections.map(ask)), pace.window_start);
         pace.begin_step(&[], pace.window_start + WINDOW);
         let Lengths { round, beat, .. } = *pace.timetable.0.lock();
         [round, beat].map(|it| it.as_micros())
@@ -331,7 +319,7 @@ mod tests {
             beat(0).0.as_micros()
         };
         assert_eq!([1.25, 2.0, 3.0].map(|it| beat_us(1000, 5, it)), [6000, 8000, 12_000]);
-        assert_eq!([14, 149].map(|it| beat_us(1000, it, 3.0)), [12_000, 16_000]);
+        assert_eq!([14, 149].map(|it| beat_us(1000, it, 3.0)), [12_000, 12_000]);
         assert_eq!([60, 10].map(|it| beat_us(it, 5, 3.0)), [3000, 0]);
     }
 
@@ -341,8 +329,37 @@ mod tests {
         let lengths = [0, 5, 14, 149, 2].map(|it| lengths_after(&mut pace, 1000, it));
         assert_eq!(
             lengths.map(|it| it.map(|us| us / 1000)),
-            [[1, 2], [1, 2], [4, 4], [8, 8], [1, 2]]
+            [[1, 2], [1, 2], [4, 4], [4, 4], [1, 2]]
         );
+    }
+
+    fn pace_that_waits(wait_us: u64, batching_ms: u64) -> Pace {
+        let batching_interval = Duration::from_millis(batching_ms);
+        let settings = ProcessSettings { batching_interval, ..ProcessSettings::default() };
+        let mut pace = Pace::new(Timetable::default(), &settings);
+        (0..50).for_each(|_| pace.scarcity.note_wait(Duration::from_micros(wait_us)));
+        pace
+    }
+
+    #[test]
+    fn a_lack_of_cores_stretches_only_the_rounds_of_many_peers_and_within_a_limit() {
+        let round_ms = |(wait_us, batching_ms, peers)| {
+            lengths_after(&mut pace_that_waits(wait_us, batching_ms), 1000, peers)[0] / 1000
+        };
+        assert_eq!([100, 700, 5000].map(|it| round_ms((it, 1, 14))), [4, 8, 16]);
+        assert_eq!([5, 6].map(|it| round_ms((5000, 1, it))), [1, 8]);
+        assert_eq!([0, 2, 3, 20].map(|it| round_ms((5000, it, 14))), [0, 16, 12, 80]);
+    }
+
+    #[test]
+    fn a_thin_crowd_waits_only_where_cores_are_very_short_and_a_few_clients_never() {
+        let round_ms = |(wait_us, new_in_each_window)| {
+            let mut pace = pace_that_waits(wait_us, 1);
+            let first = |window| window * new_in_each_window;
+            let lengths = |it| lengths_after_hearing(&mut pace, first(it)..first(it) + 20, 14);
+            Vec::from_iter((0..25).map(lengths))[24][0] / 1000
+        };
+        assert_eq!([(5000, 10), (700, 10), (5000, 0)].map(round_ms), [16, 0, 0]);
     }
 
     #[tokio::test]

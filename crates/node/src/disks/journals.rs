@@ -148,3 +148,86 @@ impl State {
         self.asleep.iter().filter_map(|it| it.alarm).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+    use std::time::Duration;
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Counter {
+        submitted: AtomicU32,
+        durable: AtomicU32,
+        /// It hangs while this is locked.
+        device: Mutex<()>,
+        has_failed: AtomicBool,
+        has_ended: AtomicBool,
+    }
+
+    impl Journal for Counter {
+        fn visit(&self) -> Option<Visit> {
+            let (submitted, _device) = (self.submitted.load(SeqCst), self.device.lock());
+            let has_worked = self.durable.swap(submitted, SeqCst) < submitted;
+            let not_before = clock::instant() + Duration::from_micros(u64::from(submitted % 3) * 99);
+            let visit = Visit { has_worked, has_fsynced: has_worked, not_before };
+            (!self.has_failed.load(SeqCst)).then_some(visit)
+        }
+
+        fn end(self: Arc<Self>) {
+            assert!(!self.has_ended.swap(true, SeqCst));
+        }
+    }
+
+    fn comes_to(mut is_so: impl FnMut() -> bool) -> bool {
+        (0..600_000).any(|_| is_so() || (thread::sleep(Duration::from_micros(100)), false).1)
+    }
+
+    #[test]
+    fn every_write_to_a_sound_disk_ends_while_others_hang_and_fail() {
+        for (seed, round_ms) in (0..).zip([0, 4, 16]) {
+            let (mut random, timetable) = (StdRng::seed_from_u64(seed), Timetable::of(round_ms));
+            let journals = Journals::new(timetable);
+            let seat = Seat { number: 0, disks: 1, disks_per_core: 1.0 };
+            journals.seat(BTreeMap::from_iter((0..8).map(|it| (DiskSlot(it), seat))));
+            let disks = Vec::from_iter((0..8).map(|_| Arc::new(Counter::default())));
+            let threads = Vec::from_iter((0..).zip(disks.clone()).map(|(slot, disk)| {
+                let journals = Arc::clone(&journals);
+                thread::spawn(move || journals.join(DiskSlot(slot), disk))
+            }));
+            let wake = |slot: usize| journals.waker(DiskSlot(slot as u32)).wake();
+            let (mut hung, mut first_sound) = (Vec::new(), 0);
+            for turn in 1..=70 {
+                if turn % 10 == 0 {
+                    match random.random() {
+                        true => hung.push(disks[first_sound].device.lock()),
+                        false => disks[first_sound].has_failed.store(true, SeqCst),
+                    }
+                    first_sound += 1;
+                }
+                for slot in (0..8).filter(|_| random.random_ratio(3, 4)) {
+                    disks[slot].submitted.fetch_add(1, SeqCst);
+                    wake(slot);
+                }
+                let is_done = |it: &Arc<Counter>| it.durable.load(SeqCst) == it.submitted.load(SeqCst);
+                // While no disk hangs, nothing but the calls may be needed.
+                let are_done = comes_to(|| {
+                    hung.first().inspect(|_| journals.relieve());
+                    disks[first_sound..].iter().all(is_done)
+                });
+                assert!(are_done, "seed {seed}, turn {turn}");
+            }
+
+            drop(hung);
+            disks.iter().for_each(|it| it.has_failed.store(true, SeqCst));
+            (0..8).for_each(wake);
+
+            assert!(comes_to(|| threads.iter().all(|it| it.is_finished())), "seed {seed}");
+            assert!(disks.iter().all(|it| it.has_ended.load(SeqCst) && Arc::strong_count(it) == 1));
+        }
+    }
+}

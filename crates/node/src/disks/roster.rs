@@ -102,3 +102,98 @@ impl Roster {
         if lacks_alarm { shares.floor() as usize + 1 } else { shares.ceil() as usize }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const SHIFT: Duration = Duration::from_millis(1);
+
+    fn at(us: u64) -> Instant {
+        Instant::default() + Duration::from_micros(us)
+    }
+
+    /// Journals whose commits have taken so many microseconds, and which are all due at a second.
+    fn roster_of(took_us: &[u64]) -> Roster {
+        let (mut roster, mut now) = (Roster::default(), 0);
+        for (slot, took) in (0..).map(DiskSlot).zip(took_us) {
+            roster.add(slot);
+            for not_before in [at(0), at(1_000_000)] {
+                assert_eq!(roster.take(at(now)), Some(slot));
+                now += took;
+                let visit = Visit { has_worked: true, has_fsynced: true, not_before };
+                roster.give_back(slot, visit, at(now));
+            }
+        }
+        roster
+    }
+
+    #[test]
+    fn quick_journals_share_a_thread_and_slow_ones_have_their_own() {
+        let needed = |took_us: &[u64], shift| {
+            roster_of(took_us).threads_needed(shift, None, at(1_000_000))
+        };
+        assert_eq!(needed(&[50; 12], SHIFT), 1);
+        assert_eq!(needed(&[300; 12], SHIFT), 4);
+        assert_eq!(needed(&[2000; 12], SHIFT), 12);
+        assert_eq!(needed(&[50, 50, 100_000, 50], SHIFT), 2);
+        assert_eq!(needed(&[50; 12], Duration::ZERO), 12);
+    }
+
+    #[test]
+    fn journals_behind_one_that_hangs_get_another_thread_after_a_shift() {
+        let mut roster = roster_of(&[50; 12]);
+        roster.take(at(1_000_000)).unwrap();
+        let needed = [1_000_999, 1_001_000].map(|it| roster.threads_needed(SHIFT, None, at(it)));
+        assert_eq!(needed, [1, 2]);
+    }
+
+    #[test]
+    fn a_journal_that_waits_for_its_time_needs_a_thread_only_to_set_an_alarm() {
+        let roster = roster_of(&[50]);
+        let alarms = [None, Some(at(1_000_001)), Some(at(1_000_000))];
+        assert_eq!(alarms.map(|it| roster.threads_needed(SHIFT, it, at(500))), [1, 1, 0]);
+    }
+
+    #[test]
+    fn no_call_is_lost_and_none_counts_on_a_thread_that_is_overdue() {
+        for seed in 0..300 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (mut roster, mut now) = (roster_of(&[50; 6]), 1_000_000);
+            let mut called = BTreeMap::from_iter((0..6).map(|it| (DiskSlot(it), at(now))));
+            let (mut taken, mut rests) = (BTreeMap::new(), called.clone());
+            for _ in 0..300 {
+                now += random.random_range(0..300);
+                let (slot, later) =
+                    (DiskSlot(random.random_range(0..6)), at(now + random.random_range(0..900)));
+                match random.random_range(0..3) {
+                    0 => {
+                        roster.call(slot, || later);
+                        called.entry(slot).or_insert(later.max(rests[&slot]));
+                    }
+                    1 => {
+                        let Some(slot) = roster.take(at(now)) else { continue };
+                        assert!(called.remove(&slot).is_some() && rests[&slot] <= at(now));
+                        assert!(taken.insert(slot, at(now)).is_none(), "seed {seed}");
+                    }
+                    _ if taken.remove(&slot).is_some() => {
+                        let visit = Visit { has_fsynced: true, not_before: later, has_worked: false };
+                        roster.give_back(slot, visit, at(now));
+                        rests.insert(slot, later);
+                        called.entry(slot).and_modify(|it| *it = later);
+                    }
+                    _ => {}
+                }
+                let overdue = taken.values().filter(|&&it| at(now) - it >= SHIFT).count();
+                let waits = called.keys().any(|it| !taken.contains_key(it));
+                let needed = roster.threads_needed(SHIFT, None, at(now));
+                assert!(needed >= overdue + usize::from(waits) && needed <= 6, "seed {seed}");
+            }
+            let left = BTreeMap::from_iter(std::iter::from_fn(|| roster.take(at(now + 900))).zip(0..));
+            assert!(left.keys().eq(called.keys().filter(|it| !taken.contains_key(it))), "seed {seed}");
+        }
+    }
+}
