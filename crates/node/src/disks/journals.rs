@@ -173,7 +173,8 @@ mod tests {
         fn visit(&self) -> Option<Visit> {
             let (submitted, _device) = (self.submitted.load(SeqCst), self.device.lock());
             let has_worked = self.durable.swap(submitted, SeqCst) < submitted;
-            let not_before = clock::instant() + Duration::from_micros(u64::from(submitted % 3) * 99);
+            let not_before =
+                clock::instant() + Duration::from_micros(u64::from(submitted % 3) * 99);
             let visit = Visit { has_worked, has_fsynced: has_worked, not_before };
             (!self.has_failed.load(SeqCst)).then_some(visit)
         }
@@ -213,7 +214,8 @@ mod tests {
                     disks[slot].submitted.fetch_add(1, SeqCst);
                     wake(slot);
                 }
-                let is_done = |it: &Arc<Counter>| it.durable.load(SeqCst) == it.submitted.load(SeqCst);
+                let is_done =
+                    |it: &Arc<Counter>| it.durable.load(SeqCst) == it.submitted.load(SeqCst);
                 // While no disk hangs, nothing but the calls may be needed.
                 let are_done = comes_to(|| {
                     hung.first().inspect(|_| journals.relieve());

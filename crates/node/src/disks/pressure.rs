@@ -36,7 +36,11 @@ impl Pressure {
     }
 
     /// Returns how long the thread has waited for a core in each turn, whenever that has been measured anew.
-    pub fn end_step(&mut self, writes_wait: impl FnOnce() -> bool, now: Instant) -> Option<Duration> {
+    pub fn end_step(
+        &mut self,
+        writes_wait: impl FnOnce() -> bool,
+        now: Instant,
+    ) -> Option<Duration> {
         let time = now - self.reported_at;
         if time < REPORT_INTERVAL {
             return None;

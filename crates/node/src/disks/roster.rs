@@ -133,9 +133,8 @@ mod tests {
 
     #[test]
     fn quick_journals_share_a_thread_and_slow_ones_have_their_own() {
-        let needed = |took_us: &[u64], shift| {
-            roster_of(took_us).threads_needed(shift, None, at(1_000_000))
-        };
+        let needed =
+            |took_us: &[u64], shift| roster_of(took_us).threads_needed(shift, None, at(1_000_000));
         assert_eq!(needed(&[50; 12], SHIFT), 1);
         assert_eq!(needed(&[300; 12], SHIFT), 4);
         assert_eq!(needed(&[2000; 12], SHIFT), 12);
@@ -180,7 +179,8 @@ mod tests {
                         assert!(taken.insert(slot, at(now)).is_none(), "seed {seed}");
                     }
                     _ if taken.remove(&slot).is_some() => {
-                        let visit = Visit { has_fsynced: true, not_before: later, has_worked: false };
+                        let visit =
+                            Visit { has_fsynced: true, not_before: later, has_worked: false };
                         roster.give_back(slot, visit, at(now));
                         rests.insert(slot, later);
                         called.entry(slot).and_modify(|it| *it = later);
@@ -192,8 +192,12 @@ mod tests {
                 let needed = roster.threads_needed(SHIFT, None, at(now));
                 assert!(needed >= overdue + usize::from(waits) && needed <= 6, "seed {seed}");
             }
-            let left = BTreeMap::from_iter(std::iter::from_fn(|| roster.take(at(now + 900))).zip(0..));
-            assert!(left.keys().eq(called.keys().filter(|it| !taken.contains_key(it))), "seed {seed}");
+            let left =
+                BTreeMap::from_iter(std::iter::from_fn(|| roster.take(at(now + 900))).zip(0..));
+            assert!(
+                left.keys().eq(called.keys().filter(|it| !taken.contains_key(it))),
+                "seed {seed}"
+            );
         }
     }
 }
