@@ -51,8 +51,6 @@ const WINDOW: Duration = Duration::from_millis(100);
 /// were sent live replication traffic in the last window.
 const PEERS_PER_INTERVAL: usize = 3;
 const MAX_INTERVALS: usize = 4;
-/// No round is stretched beyond this, or the broker would be marked as slow beside others that are not.
-const LONGEST_STRETCHED: Duration = Duration::from_millis(16);
 /// Any further disks of a device share these turns.
 const MOST_TURNS: u32 = 4;
 /// A core that has several disks begins a group commit in every this many turns. A small one takes it up to 0.3 ms,
@@ -210,8 +208,8 @@ impl Pace {
             Lengths::default()
         } else if intervals > 1 {
             let mut round = round * intervals;
-            for _ in 0..self.scarcity.level {
-                round *= if 2 * round <= LONGEST_STRETCHED { 2 } else { 1 };
+            while !round.is_zero() && 2 * round <= self.scarcity.wanted_round() {
+                round *= 2;
             }
             // Whoever turns the beat off means it.
             let beat = if beat.is_zero() { beat } else { beat.max(round) };
@@ -347,7 +345,7 @@ mod tests {
             lengths_after(&mut pace_that_waits(wait_us, batching_ms), 1000, peers)[0] / 1000
         };
         assert_eq!([100, 700, 5000].map(|it| round_ms((it, 1, 14))), [4, 8, 16]);
-        assert_eq!([5, 6].map(|it| round_ms((5000, 1, it))), [1, 8]);
+        assert_eq!([5, 6].map(|it| round_ms((5000, 1, it))), [1, 16]);
         assert_eq!([0, 2, 3, 20].map(|it| round_ms((5000, it, 14))), [0, 16, 12, 80]);
     }
 
@@ -355,7 +353,7 @@ mod tests {
     fn a_thin_crowd_waits_only_where_cores_are_very_short_and_a_few_clients_never() {
         let round_ms = |(wait_us, new_in_each_window)| {
             let mut pace = pace_that_waits(wait_us, 1);
-            let first = |window| window * new_in_each_window;
+            let first = |window: u64| window * new_in_each_window;
             let lengths = |it| lengths_after_hearing(&mut pace, first(it)..first(it) + 20, 14);
             Vec::from_iter((0..25).map(lengths))[24][0] / 1000
         };

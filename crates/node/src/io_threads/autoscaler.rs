@@ -24,7 +24,7 @@ const LATER_TRIALS: u32 = 8;
 const MOST_TRIAL_REVIEWS: u32 = 6400;
 
 /// A thread that computes for less of the time that it is busy lacks cores, and not helpers.
-const LEAST_COMPUTING: f64 = 0.5;
+const LEAST_COMPUTING: f64 = 0.625;
 
 /// A thread's load, from the parts of the time for which it computed and was busy.
 pub fn load_of(computed: f64, busy: f64) -> f64 {
