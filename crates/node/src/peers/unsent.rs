@@ -58,7 +58,10 @@ impl Unsent {
     /// `shared` is from [`Broadcasts::frame_of`].
     pub fn push(&mut self, message: Message, shared: Option<Result<Bytes, Unsendable>>) {
         let before = self.remaining();
-        self.open.reserve(USUAL_FRAME_BYTES);
+        // Growing it for a round's second message would copy the first.
+        if self.open.is_empty() {
+            self.open.reserve(USUAL_FRAME_BYTES);
+        }
         let rest = match shared {
             // The controller resends metadata that a broker is slow to apply, and the first frame
             // may still be in this queue.
