@@ -58,7 +58,10 @@ mod tests {
     fn rounds_stretch_with_the_wait_and_shrink_only_once_it_is_well_below() {
         let mut scarcity = Scarcity::default();
         let waits_us = [400, 600, 1100, 600, 400, 300, 200];
-        assert_eq!(waits_us.map(|it| stretch_after(&mut scarcity, it, 50)), [0, 8, 16, 16, 8, 8, 0]);
+        assert_eq!(
+            waits_us.map(|it| stretch_after(&mut scarcity, it, 50)),
+            [0, 8, 16, 16, 8, 8, 0]
+        );
     }
 
     #[test]
