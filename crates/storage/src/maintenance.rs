@@ -404,6 +404,7 @@ impl Maintenance {
         cx.out.push(Completion::Ticked(tick));
         self.resting.clear();
         self.checkpointer.is_wanted |= has_index;
+        self.checkpointer.holes.tick();
         self.free_space.review(cx);
 
         let changed = BTreeSet::from_iter(take(&mut cx.catalog.changed));

@@ -141,7 +141,7 @@ impl Indexes {
         !self.ends.contains_key(&file) && !self.rebuilt.lock().contains(&file)
     }
 
-    /// For a sealed file from which batches have been punched out. The next checkpoint stores it.
+    /// For a sealed file from which batches have been punched out. The next checkpoint stores it, if nothing has.
     pub fn replace(&self, file: JournalId, index: Index) {
         self.in_memory().insert(file, Arc::new(index));
     }
@@ -178,15 +178,20 @@ impl Indexes {
         folder: &Folder,
         head: JournalId,
     ) -> io::Result<Option<(JournalId, u64)>> {
-        let oldest = self.in_memory().range(..head).next().map(|(&id, it)| (id, it.clone()));
-        let Some((id, index)) = oldest else { return Ok(None) };
+        let oldest = self.in_memory().range(..head).next().map(|(&id, _)| id);
+        oldest.map(|id| Ok((id, self.store(folder, id)?))).transpose()
+    }
+
+    /// Writes out a sealed file's index if that is in memory, and returns its size.
+    pub fn store(&self, folder: &Folder, id: JournalId) -> io::Result<u64> {
+        let Some(index) = self.in_memory().get(&id).cloned() else { return Ok(0) };
         let bytes = index.encode(folder.salt(Name::Index(id)));
         // A torn write over an earlier index could give one replica the runs of another.
         folder.remove(Name::Index(id))?;
         self.cache.lock().forget(id);
         folder.write(Name::Index(id), 0, &bytes)?;
         self.in_memory().remove(&id);
-        Ok(Some((id, bytes.len() as u64)))
+        Ok(bytes.len() as u64)
     }
 
     /// Whether memory holds another index than that of the file which is being written.

@@ -1,7 +1,8 @@
 //! Punches holes in the journal files that are kept only for settled or corrupt batches. That erases
 //! the batches around those once they have been sorted or deleted, and frees their space without a copy.
 //! Files that are kept for scattered batches get holes too once they are calm, unless they are worth sorting.
-//! Those holes are mostly smaller than a block, and only erase.
+//! Those holes are mostly smaller than a block, and only erase. But each such file has a large index to write
+//! again, so they are spread over the time until the next round.
 //! While a checkpoint does not fit, any file gets holes for what has been deleted, which takes no space.
 //!
 //! # Invariant
@@ -21,9 +22,10 @@ use super::sorter::Review;
 use crate::catalog::{Catalog, Punched, Survey};
 use crate::files::Files;
 use crate::frame::Stretch;
-use crate::fs::{Access, BLOCK, BLOCK_BYTES, File, is_full};
+use crate::fs::{Access, BLOCK, BLOCK_BYTES, File, is_full, unless_full};
 use crate::journal::Index;
 use crate::name::{JournalId, Name};
+use crate::options::Options;
 use crate::pacer::{Class, Cost};
 use crate::segment::Unsorted;
 
@@ -42,6 +44,8 @@ pub struct Holes {
     /// Segments expire one after another, and a file may soon be free as a whole. So rounds are spaced.
     next_round_at: Instant,
     round: Option<Plan>,
+    /// How many files have had their turn since the last tick.
+    files_in_tick: u128,
     /// The file that has been given some of its holes.
     begun: Option<Job>,
     /// The first offset that each log still needed, when a round last began without a checkpoint.
@@ -139,15 +143,22 @@ impl Holes {
         self.round.is_some()
     }
 
-    /// `None` if no round is under way.
+    pub fn tick(&mut self) {
+        self.files_in_tick = 0;
+    }
+
+    /// `None` if no round is under way, or it is ahead of its time.
     pub fn class(&self, cx: &Context) -> Option<Class> {
         let round = self.round.as_ref()?;
         let only_erases =
             round.files.len() + usize::from(self.begun.is_some()) <= round.scattered_files;
-        Some(match only_erases && !self.is_urgent && !cx.allocator.is_full() {
-            true => Class::Optional,
-            false => Class::Upkeep,
-        })
+        if !only_erases || self.is_urgent || cx.allocator.is_full() {
+            return Some(Class::Upkeep);
+        }
+        let Options { tick, journal_file_age, .. } = cx.catalog.options;
+        let is_ahead = self.files_in_tick * journal_file_age.as_nanos()
+            > ERASED_FILES_PER_ROUND as u128 * tick.as_nanos();
+        (self.begun.is_some() || !is_ahead).then_some(Class::Optional)
     }
 
     /// `None` when the round has ended.
@@ -164,7 +175,7 @@ impl Holes {
         for need in round.needs.iter().filter(|it| it.place.overlaps(file.at(0), file.at(end))) {
             needs.entry(need.replica_id).or_default().push(need.clone());
         }
-        self.round = Some(round);
+        (self.round, self.files_in_tick) = (Some(round), self.files_in_tick + 1);
         Some(Job { file, end, spans, needs, holes: Vec::new(), holes_per_turn, outcome: None })
     }
 
@@ -228,7 +239,7 @@ impl Job {
             }
         }
         let holes = self.holes.split_off(self.holes.len().saturating_sub(self.holes_per_turn));
-        let (mut bytes, mut operations) = (self.end, 0);
+        let (mut bytes, mut cost) = (self.end, Cost::default());
         let needed_bytes = sifted.as_ref().map_or(0, |it| it.1);
         if let Some(file) = folder.open(Name::Journal(self.file), Access::Buffered)? {
             if !holes.is_empty() {
@@ -238,21 +249,25 @@ impl Job {
                         .remove(Name::Outline(self.file))
                         .and_then(|()| folder.fs.sync_folder())?;
                 }
-                operations = OPERATIONS_PER_HOLE * holes.len() as u64 + 2;
+                cost.operations = OPERATIONS_PER_HOLE * holes.len() as u64 + 2;
                 match holes.into_iter().rev().try_for_each(|hole| erase(&*file, hole)) {
                     Err(error) if is_full(&error) => (self.holes, sifted) = (Vec::new(), None),
                     erased => erased?,
                 }
-                if let Some((index, _)) = sifted.filter(|_| self.holes.is_empty()) {
-                    indexes.replace(self.file, index);
-                }
+                let index = sifted.filter(|_| self.holes.is_empty());
+                let is_replaced = index.map(|it| indexes.replace(self.file, it.0)).is_some();
                 file.sync()?;
+                if is_replaced {
+                    // Left to the next checkpoint, a round's indexes would make that late, and so unpaced.
+                    let stored = indexes.store(folder, self.file);
+                    unless_full(stored.map(|it| cost = cost + Cost::of_write(it)))?;
+                }
             }
             bytes = bytes.saturating_sub(file.size()?.saturating_sub(file.used_bytes()?));
         }
         let spans = if self.holes.is_empty() { self.spans } else { UNCOUNTED_SPANS };
         self.outcome = Some(Punched { spans, bytes, needed_bytes });
-        Ok(Cost { operations, ..Cost::default() })
+        Ok(cost)
     }
 
     /// Takes the runs that are not needed out of the index. Returns their holes, the first one last, and
