@@ -64,6 +64,14 @@ impl Sealing {
         if self.is_written(options, now) { self.begun.iter().filter(is_recent).count() } else { 0 }
     }
 
+    /// Whether the last file was sealed before it was old, so that its successor is larger if it can be.
+    pub fn are_files_filling(&self, options: &Options) -> bool {
+        let before = self.begun.get(1);
+        self.begun
+            .front()
+            .is_some_and(|&last| before.is_none_or(|&it| last - it < options.journal_file_age))
+    }
+
     fn is_written(&self, options: &Options, now: Instant) -> bool {
         self.last_write_at.is_some_and(|it| now - it < options.tick)
     }

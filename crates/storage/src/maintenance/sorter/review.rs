@@ -5,7 +5,7 @@
 //! |---|---|
 //! | `sort_delay` is set | the operator wants all history sorted |
 //! | the disk is short of space | whatever waste it has is needed |
-//! | they fill under an eighth of its files, as new | that costs little, and a trickle would keep a file for each half minute |
+//! | they fill under an eighth of its files, at full size unless those are still growing | that costs little, and a trickle would keep a file for each half minute |
 //! | its waste is over half their size | a copy frees enough. It waits until it is [calm](super::calm), unless such waste has piled up |
 //!
 //! Apart from those, the batches of replicas that are [wanted sorted](Catalog::wanted_sorted_from) are.
@@ -108,8 +108,12 @@ impl Review {
         let expiring_bytes =
             EXPIRING_GENERATIONS * catalog.generation_files() * options.journal_file_bytes;
         let has_piled_up = survey.sum(|it| u64::from(pays(it)) * it.waste_bytes()) > expiring_bytes;
+        let are_filling = cx.commits.sealing.are_files_filling(options);
         let is_thin = |it: &Generation| {
-            FILES_PER_FULL_ONE * it.scattered_bytes < it.files * options.journal_file_bytes
+            // When a load begins, all disks have small files that have yet to grow. That is no trickle.
+            let may_grow = are_filling && it.last >= first_young;
+            let room = if may_grow { it.bytes } else { it.files * options.journal_file_bytes };
+            FILES_PER_FULL_ONE * it.scattered_bytes < room
         };
         let is_due = |it: &Generation| match it.oldest_scattered {
             _ if sorts_all && (is_full || it.scattered_bytes < it.live_bytes) => true,
