@@ -342,7 +342,7 @@ impl Commits {
                     let source = Source::Draft(draft);
                     return Some(Kind::Seal { next: draft.id, source, erases: false });
                 }
-                let usual = self.open.next_size(head, first, options);
+                let usual = self.open.next_size(head, now - self.opened_at, first, options);
                 let has_space = !allocator.is_full() && usual.total() <= allocator.spare_bytes();
                 let size = if has_space { usual } else { least.holding(first) };
                 return self.seal(catalog, allocator, size);

@@ -98,7 +98,9 @@ impl Commits {
         } else if !self.wants_draft(catalog, allocator, now) {
             return None;
         }
-        let size = self.open.next_size(catalog.head().byte, Size::default(), &catalog.options);
+        // Its last quarter is still to come.
+        let (head, age) = (catalog.head().byte / 3 * 4, now - self.opened_at);
+        let size = self.open.next_size(head, age, Size::default(), &catalog.options);
         let (id, spares) = (self.next_file, self.take_spares(catalog, size));
         self.sealing.drafted = Some(id);
         Some(Job(Work::Draft { id, size, spares, made: None }, allocator.grant(Class::Background)))

@@ -1,6 +1,7 @@
 //! The sizes of a journal file and its outline, and of what is written to them.
 
 use std::ops::Add;
+use std::time::Duration;
 
 use super::{BLOCK, outline};
 use crate::frame::MOST_HEADER_BYTES;
@@ -11,8 +12,12 @@ const HEADER: u64 = MOST_HEADER_BYTES as u64;
 /// The most that a group commit takes beyond its records, in either file: its header, an
 /// [`Entry::Writes`] or an [`Entry::Continue`], the header of its padding, and the outline's own framing.
 const OVERHEAD: u64 = 2 * HEADER;
-/// A file has room for this many times what its predecessor took.
-const GROWTH: u64 = 4;
+/// A file has room for this many times what its predecessor took. The reserve grows with it, and all disks
+/// allocate both at about the same time after a load has begun, so the steps are small.
+const GROWTH: u64 = 2;
+/// The same for as much as the least file holds, which costs little. And for all of it if that took less than
+/// a tick, since writes would soon wait for the checkpoints of so many files.
+const STEEP_GROWTH: u64 = 4;
 
 /// Bytes in a journal file, and in its outline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,10 +67,12 @@ impl Size {
         self + Self { journal, outline: request.outline + OVERHEAD } + Self::SEALING
     }
 
-    /// The size for the successors of files which have used this much.
-    pub(super) fn successor(self, options: &Options) -> Self {
+    /// The size for the successors of files which have used this much at this age.
+    pub(super) fn successor(self, age: Duration, options: &Options) -> Self {
         let least = Self::least(options);
-        let journal = (GROWTH * self.journal).min(options.journal_file_bytes).max(least.journal);
+        let steep = if age < options.tick { self.journal } else { self.journal.min(least.journal) };
+        let journal = (GROWTH * self.journal).max(STEEP_GROWTH * steep);
+        let journal = journal.min(options.journal_file_bytes).max(least.journal);
         let sixteenths = (2 * 16 * self.outline).div_ceil(self.journal).clamp(1, 16);
         Self { journal, outline: (journal / 16 * sixteenths).max(least.outline) }
     }
