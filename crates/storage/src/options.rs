@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hawser_model::DiskId;
+
 use crate::fs::BLOCK_BYTES;
 
 const KIB: u64 = 1 << 10;
@@ -14,7 +16,7 @@ const LEAST_JOURNAL_FILE_BYTES: u64 = 8 * BLOCK_BYTES as u64;
 pub struct Options {
     /// A journal file is sealed at this size, and a checkpoint is taken. This bounds recovery.
     pub journal_file_bytes: u64,
-    /// A journal file that has been written to is also sealed at this age.
+    /// A journal file that has been written to is also sealed by this age.
     pub journal_file_age: Duration,
     /// For each so many bytes of a checkpoint, the next is put off by a journal file or a tick. So the
     /// two copies take about a fiftieth of what the journal writes, however much the disk holds.
@@ -95,6 +97,13 @@ impl Options {
             tick: self.tick.max(Duration::from_millis(1)),
             ..self.clone()
         }
+    }
+
+    /// Each disk takes from three quarters to all of the age. Otherwise those that a load has reached together
+    /// would go on sealing, allocating, saving and punching together.
+    pub(crate) fn staggered_for(self, disk: DiskId) -> Self {
+        let lead = self.journal_file_age / 1024 * u32::from((disk.get() >> 8) as u8);
+        Self { journal_file_age: self.journal_file_age - lead, ..self }
     }
 
     /// No file is sorted earlier, unless space is short: its last batches may not be committed yet, and a

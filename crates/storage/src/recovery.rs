@@ -81,6 +81,7 @@ pub fn open(
             label(&fs, Label { disk: fresh_id, owner: owner.clone(), key }, &options)?
         }
     };
+    let options = options.staggered_for(label.disk);
     let mut catalog = Catalog::new(contents, options.clone());
     let folder = Folder::new(fs, label, catalog.contents.level);
     let mut files = Files { folder, indexes: Indexes::new(&options), options };
