@@ -1,10 +1,12 @@
 //! By default a disk sorts only what pays, and what it leaves in the journal costs nothing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_format::FeatureLevel;
 use hawser_model::{Compaction, Offset, ReplicaId, Retention, Timestamp};
 use hawser_protocol::batch::Batch;
+use hawser_storage::fs::FileSystem;
 use hawser_storage::{Change, Command, Completion, Options, SavedState};
 
 use crate::rig::{REPLICA, Rig, batch, partition, quiet};
@@ -37,7 +39,10 @@ fn scan(replica_id: ReplicaId, offset: u64) -> Batch {
 
 impl Fleet {
     fn new() -> Self {
-        let options = Options { sort_delay: None, segment_bytes: 1 << 30, ..quiet() };
+        Self::with(Options { sort_delay: None, segment_bytes: 1 << 30, ..quiet() })
+    }
+
+    fn with(options: Options) -> Self {
         let mut rig = Rig::at_level(FeatureLevel::NEWEST, options);
         let replicas = Vec::from_iter((0..16).map(|it| ReplicaId::new(REPLICA.get() + it)));
         for &replica_id in &replicas {
@@ -180,6 +185,49 @@ fn a_deleted_replica_that_is_not_worth_a_copy_is_erased_all_the_same() {
         assert!(!fleet.has(".segment", REPLICA, 50));
         fleet.assert_whole();
     }
+}
+
+#[test]
+fn a_round_of_holes_is_spread_over_its_period_and_writes_each_index_with_its_file() {
+    let mut fleet = Fleet::new();
+    fleet.run(150, |_| None);
+    fleet.rig.options.journal_file_age = 32 * fleet.rig.options.tick;
+    fleet.rig.restart();
+    let state = SavedState::Full("".into());
+    let save =
+        |&replica_id| Change::Save { replica_id, at: Offset::new(150), state: state.clone() };
+    fleet.rig.queue(fleet.replicas.iter().map(save).collect());
+    fleet.rig.pass(A_WHILE);
+    let indexes = fleet.rig.files(".index");
+    let read =
+        |rig: &Rig| BTreeSet::from_iter(indexes.iter().filter_map(|it| rig.memory.read(it).ok()));
+
+    fleet.delete(1);
+    let mut before = read(&fleet.rig);
+    let rewritten = Vec::from_iter((0..600).map(|_| {
+        fleet.rig.pass(fleet.rig.options.tick);
+        let earlier = std::mem::replace(&mut before, read(&fleet.rig));
+        before.difference(&earlier).count()
+    }));
+
+    assert!(rewritten.iter().sum::<usize>() >= 45, "{rewritten:?}");
+    assert!(rewritten.iter().all(|&it| it <= 4), "{rewritten:?}");
+    assert!(rewritten.iter().filter(|&&it| it > 0).count() <= 32, "{rewritten:?}");
+    fleet.assert_whole();
+}
+
+#[test]
+fn a_load_that_has_just_begun_is_not_sorted_and_takes_little_space_ahead() {
+    let mut fleet = Fleet::with(Options { scrub_bytes_per_second: 0, ..Options::default() });
+    fleet.run(280, |_| None);
+
+    assert_eq!(fleet.rig.bytes_in(".segment"), 0);
+    assert!(fleet.rig.bytes_in(".journal") < 14 << 20, "{}", fleet.rig.bytes_in(".journal"));
+
+    // It has turned out to be a trickle.
+    fleet.rig.pass(A_WHILE);
+    assert!(fleet.has(".segment", REPLICA, 0) && fleet.has(".segment", REPLICA, 270));
+    fleet.assert_whole();
 }
 
 #[test]

@@ -1,11 +1,17 @@
 //! A busy disk makes its next journal file beforehand, and erases the sealed one afterwards.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
-use hawser_model::Offset;
-use hawser_storage::{Change, Options, WorkQueue};
+use hawser_model::{DiskId, Now, Offset};
+use hawser_storage::fs::MemoryFileSystem;
+use hawser_storage::{Change, Command, Disk, Options, Ticket, WorkQueue};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
-use crate::rig::{REPLICA, Rig, batches, quiet};
+use crate::rig::{REPLICA, Rig, batches, owner, partition, quiet, until_idle, witness};
 
 fn queue(rig: &mut Rig, range: Range<u64>) {
     let committed = Offset::new(range.end);
@@ -111,4 +117,23 @@ fn the_rest_of_a_sealed_file_is_erased_before_a_checkpoint_passes_it() {
 
     // At least its end mark has gone.
     assert!(written_bytes(&rig) < before && rig.contents("a.checkpoint") == checkpoint);
+}
+
+#[test]
+fn disks_that_are_opened_together_seal_at_different_times_but_none_is_late() {
+    let (mut random, options) = (SmallRng::seed_from_u64(1), Options::default());
+    let sealed_after = BTreeSet::from_iter((0..24).map(|_| {
+        let (fs, mut now) = (MemoryFileSystem::new(), Now::default());
+        let id = DiskId::new(random.random());
+        let (disk, _) =
+            Disk::open(Arc::new(fs.clone()), &owner(), id, options.clone(), now).unwrap();
+        let changes = vec![Change::Create { replica_id: REPLICA, partition: partition(REPLICA) }];
+        disk.submit(Command::Write { ticket: Ticket(1), witness: witness(), changes });
+        (0..=30).find(|_| {
+            until_idle(|queue| disk.work(queue, now, &mut Vec::new()));
+            now.instant = now.instant + Duration::from_secs(1);
+            fs.files().iter().any(|it| it.0 == "00000001.journal")
+        })
+    }));
+    assert!(sealed_after.len() >= 6 && sealed_after.first() >= Some(&Some(23)), "{sealed_after:?}");
 }
