@@ -410,6 +410,8 @@ impl Commits {
                 self.sealing.note_sealed((!erases).then(|| catalog.head()), began_at);
                 catalog.continue_in(next);
                 self.next_file = next.next();
+                self.sealing.are_files_filling =
+                    began_at - self.opened_at < catalog.options.journal_file_age;
                 self.opened_at = began_at;
                 self.sealing_rests_until = began_at + (took * REST_PER_SEALING).min(LONGEST_REST);
                 self.has_changes = false;

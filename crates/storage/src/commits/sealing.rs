@@ -36,6 +36,8 @@ pub struct Sealing {
     unerased: VecDeque<JournalPosition>,
     /// When the last files were begun.
     begun: VecDeque<Instant>,
+    /// Whether the last file was sealed before it was old, so that its successor is larger if it can be.
+    pub are_files_filling: bool,
     pub(super) last_write_at: Option<Instant>,
 }
 
@@ -62,14 +64,6 @@ impl Sealing {
     pub fn recent_files(&self, options: &Options, now: Instant) -> usize {
         let is_recent = |it: &&Instant| now - **it <= options.journal_file_age;
         if self.is_written(options, now) { self.begun.iter().filter(is_recent).count() } else { 0 }
-    }
-
-    /// Whether the last file was sealed before it was old, so that its successor is larger if it can be.
-    pub fn are_files_filling(&self, options: &Options) -> bool {
-        let before = self.begun.get(1);
-        self.begun
-            .front()
-            .is_some_and(|&last| before.is_none_or(|&it| last - it < options.journal_file_age))
     }
 
     fn is_written(&self, options: &Options, now: Instant) -> bool {

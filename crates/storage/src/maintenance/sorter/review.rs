@@ -108,10 +108,9 @@ impl Review {
         let expiring_bytes =
             EXPIRING_GENERATIONS * catalog.generation_files() * options.journal_file_bytes;
         let has_piled_up = survey.sum(|it| u64::from(pays(it)) * it.waste_bytes()) > expiring_bytes;
-        let are_filling = cx.commits.sealing.are_files_filling(options);
         let is_thin = |it: &Generation| {
             // When a load begins, all disks have small files that have yet to grow. That is no trickle.
-            let may_grow = are_filling && it.last >= first_young;
+            let may_grow = cx.commits.sealing.are_files_filling && it.last >= first_young;
             let room = if may_grow { it.bytes } else { it.files * options.journal_file_bytes };
             FILES_PER_FULL_ONE * it.scattered_bytes < room
         };
