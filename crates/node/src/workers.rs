@@ -13,7 +13,8 @@ use crate::shortage;
 
 /// Fewer visits take hardly longer than it does to wake another thread.
 const LEAST_SHARED_VISITS: usize = 400;
-/// Sockets and disks take two to three times the CPU of the steps.
+/// Sockets and disks take two to three times the CPU of the steps. The threads are then rounded up to a power
+/// of two, since a step waits for the one that has the most shards.
 const CORES_PER_THREAD: usize = 3;
 /// With fewer, a second thread waits for a core far longer than it runs, and the step waits with it.
 const LEAST_CORES: usize = 6;
@@ -30,7 +31,7 @@ impl Workers {
     pub fn for_this_machine() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = if cores < LEAST_CORES { 1 } else { cores.div_ceil(CORES_PER_THREAD) };
-        Self { threads: threads.min(MOST_THREADS), pool: None }
+        Self { threads: threads.next_power_of_two().min(MOST_THREADS), pool: None }
     }
 
     fn pool(&mut self) -> Option<&ThreadPool> {
