@@ -65,7 +65,6 @@ impl Account {
         let (retention, timeout) =
             (Duration::from_secs(self.retention), traffic::STOCK_REQUEST_TIMEOUT);
         let mut generator = traffic::generator(&rig, load, retention, timeout)?;
-        generator.favour_producers();
         let pace = Pace::PerSecond(self.most_rate.min(RATE_PER_BROKER * f64::from(load.brokers)));
         traffic::warm_up(&rig, &mut generator, pace)?;
         let (watch, mut watched) = (Watch::of(&rig, load.brokers), None);

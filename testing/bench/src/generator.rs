@@ -93,8 +93,6 @@ pub struct Shared {
     end: Arc<AtomicU64>,
     /// Events fall due this many times as fast as the plan says.
     surge: AtomicU32,
-    /// Is added to that of the threads that drive producers.
-    niceness: i32,
 }
 
 /// A consumer group, and what it has read of each partition.
@@ -174,7 +172,6 @@ impl Generator {
             touched: Vec::new(),
             end: Arc::default(),
             surge: 1.into(),
-            niceness: 0,
             audiences,
             admin,
             topic,
@@ -199,12 +196,6 @@ impl Generator {
     /// Says which partitions the next run's fault will touch.
     pub fn set_touched(&mut self, touched: Vec<bool>) {
         self.shared.touched = touched;
-    }
-
-    /// Lets producers have a core before brokers on the same machine, as if they had machines of
-    /// their own. Without the right to do so, they wait as before, and their lag shows it.
-    pub fn favour_producers(&mut self) {
-        self.shared.niceness = -20;
     }
 
     /// Carries out a plan, calling `meanwhile` as the measured part begins.

@@ -71,7 +71,6 @@ impl Worker {
         run: &Run,
         mut newcomers: &[Identity],
     ) -> io::Result<Tally> {
-        let _ = rustix::process::nice(shared.niceness);
         let (registry, alarms) =
             (self.poll.registry().try_clone()?, std::mem::take(&mut self.alarms));
         let mut context = Context::new(shared, run, registry, alarms);
