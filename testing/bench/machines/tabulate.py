@@ -113,7 +113,8 @@ def tabulate(spell: str, brokers: list[Broker]) -> None:
     row(*["---"] * 7)
     for name, figure in (FIGURES | thread_figures(brokers)).items():
         values = [round(figure(it), 3) for it in brokers]
-        tie = round(correlation(values, waits), 2) if name in CAUSES else ""
+        is_tied = name in CAUSES and len(set(values)) > 1 and len(set(waits)) > 1
+        tie = round(correlation(values, waits), 2) if is_tied else ""
         spread = [quantile(values, share) for share in (0.5, 0.9, 1)]
         row(name, *spread, mean(values[:edge]), mean(values[edge:]), tie)
 
@@ -125,7 +126,9 @@ def main(spells: str, *files: str) -> None:
         start, seconds = map(int, times.split("+"))
         brokers = []
         for file, samples in machines.items():
-            within = [it for it in samples if 0 <= it["time"] - start <= seconds and it["metrics"]]
+            # A stub has threads, but never metrics.
+            wanted = "metrics" if any(it["metrics"] for it in samples) else "threads"
+            within = [it for it in samples if 0 <= it["time"] - start <= seconds and it[wanted]]
             if within and within[-1]["time"] - within[0]["time"] > seconds * 0.7:
                 brokers.append(Broker(Path(file).stem, within))
         tabulate(name, brokers)

@@ -97,6 +97,8 @@ class Turn:
         self.options, self.start, self.is_stub = options, start, system == STUB
         self.node = Node(options.me, options.brokers, options.controllers)
         self.share = len(options.brokers) // len(options.generators)
+        intervals = options.stub_intervals_us
+        self.stub_interval_us = intervals[(number - 1) % len(intervals)]
         self.out: Path = options.out / f"{name}-{number}"
         create_s, start_s, gap_s, end_s, clear_s = BRISK_SLACK_S if options.brisk else SLACK_S
         self.spells: list[Spell] = []
@@ -132,7 +134,7 @@ class Turn:
             if self.is_stub:
                 partitions = self.share * PRODUCERS_FOR_EACH_BROKER // PRODUCERS_FOR_EACH_PARTITION
                 command = [*node.stub(options.bench, disks, partitions), f"--out={out}"]
-                command.append(f"--batching-interval-us={options.stub_interval_us}")
+                command.append(f"--batching-interval-us={self.stub_interval_us}")
             else:
                 command = node.set_up(self.program, disks, f"rack-{node.id % RACKS}", data, log)
                 command += [f"--set={it}" for it in ["testing.fault_injection=true", *options.set]]
@@ -178,7 +180,12 @@ def main() -> None:
         "--kill", action="store_true", help="kills broker 5, for want of a power cut"
     )
     parser.add_argument("--set", action="append", default=[], help="KEY=VALUE, for Hawser's nodes")
-    parser.add_argument("--stub-interval-us", type=int, default=0, help="its batching interval")
+    parser.add_argument(
+        "--stub-intervals-us",
+        type=lambda it: it.split(","),
+        default="0",
+        help="the stub's batching interval in each turn; the best one gives the limit",
+    )
     parser.add_argument("spells", type=Spell.parse, nargs="+")
     options = parser.parse_args()
     turns, start = [], options.start

@@ -4,13 +4,14 @@ use serde::Serialize;
 
 use super::threads::Scheduled;
 use super::watch::{Watched, total};
-use crate::generator::{PRODUCERS_THREAD, Tally};
+use crate::generator::{PRODUCERS_THREAD, Second, Tally};
 use crate::load::Load;
 use crate::measurement::Measurement;
 use crate::table::number;
 
 /// Kinds of thread that use less of a core than this, on all brokers together, get no row.
 const LEAST_CORES: f64 = 0.05;
+const LEAST_CORES_IN_HEADLINE: f64 = 0.3;
 const STAGES: [&str; 5] = ["admission", "append", "fsync", "followers", "answer"];
 /// From a batch's append until its commit: the leader feeds it, the follower stores it, the
 /// follower tells that it is durable, and the leader hears that.
@@ -36,19 +37,7 @@ impl Figures {
         let retries: u64 = run.retries.values().sum();
         figures
             .row("batches sent again; new epochs", [retries as f64, run.unrest.new_epochs as f64]);
-        let [rate, p50, p99, p999, cores, lag, stolen] = [
-            run.acknowledged_per_second,
-            run.ack_p50_ms,
-            run.ack_p99_ms,
-            run.ack_p999_ms,
-            run.usage.cluster_cores,
-            run.generator_lag_p99_ms,
-            stolen_percent(seen),
-        ]
-        .map(number);
-        let waits = format!("p50={p50} p99={p99} p999={p999}");
-        let spoilers = format!("lag={lag} stolen%={stolen} retries={retries}");
-        figures.headline = format!("rate={rate} {waits} cores={cores} {spoilers}");
+        figures.headline = headline(peers, run, tally, seen);
         figures.p99_ms_by_second = run.ack_p99_ms_by_second.clone();
         figures
     }
@@ -81,7 +70,8 @@ impl Figures {
         self.row("probes, p99: host; core; echo; fsync", probes.map(|it| it.p99_ms()));
     }
 
-    /// The brokers time the whole. Its parts are estimates, and the timetable gets what is left.
+    /// The brokers time the whole. Its parts are estimates. While cores are to spare, the rest is
+    /// the wait for the timetable.
     fn commit(&mut self, load: &Load, seen: &Watched) {
         let stages = STAGES.map(|it| seen.mean_ms("write_stage_seconds", it));
         self.row(&format!("stages, mean: {}", STAGES.join("; ")), stages);
@@ -98,7 +88,7 @@ impl Figures {
         let rest = whole - echo - fsync - path_ms.running - path_ms.waiting;
         self.row("commit, mean", [whole]);
         let parts = [echo, fsync, path_ms.running, path_ms.waiting, rest];
-        self.row("of that: echo; fsync; computing; for a core; timetable and host", parts);
+        self.row("of that: echo; fsync; computing; for a core; the rest", parts);
         let each = [steps, seen.rate("peer_sent_messages_total", "")];
         let each = each.map(|it| it / f64::from(load.brokers));
         self.row("a broker's steps a second; messages to peers", each);
@@ -129,6 +119,25 @@ impl Figures {
         };
         self.rows.push((name.into(), values.map(cell).join("; ")));
     }
+}
+
+/// The main figures in one line, and then the cores of the busier kinds of thread.
+fn headline(peers: f64, run: &Measurement, tally: &Tally, seen: &Watched) -> String {
+    let main = [
+        ("rate", run.acknowledged_per_second),
+        ("p50", run.ack_p50_ms),
+        ("p99", run.ack_p99_ms),
+        ("p999", run.ack_p999_ms),
+        ("median-second", Second::median_p99_ms(&tally.seconds)),
+        ("cores", run.usage.cluster_cores),
+        ("peers", peers),
+        ("lag", run.generator_lag_p99_ms),
+        ("stolen%", stolen_percent(seen)),
+        ("retries", run.retries.values().sum::<u64>() as f64),
+    ];
+    let kinds = seen.brokers.iter().map(|(kind, it)| (kind.as_str(), it.running));
+    let all = main.into_iter().chain(kinds.filter(|it| it.1 >= LEAST_CORES_IN_HEADLINE));
+    Vec::from_iter(all.map(|(name, value)| format!("{name}={}", number(value)))).join(" ")
 }
 
 fn stolen_percent(seen: &Watched) -> f64 {

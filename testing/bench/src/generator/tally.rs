@@ -204,6 +204,12 @@ impl Second {
         self.ack.milliseconds(quantile, self.offered)
     }
 
+    pub fn median_p99_ms(seconds: &[Self]) -> f64 {
+        let mut all = Vec::from_iter(seconds.iter().map(|it| it.ack_ms(0.99)));
+        all.sort_by(f64::total_cmp);
+        all.get(all.len() / 2).copied().unwrap_or_default()
+    }
+
     pub fn read_ms(&self, quantile: f64) -> f64 {
         let further = self.further_read.recorded_milliseconds(quantile);
         self.read.milliseconds(quantile, self.offered).max(further)

@@ -44,6 +44,9 @@ pub struct Figures {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
+    /// The p99 of the median second, which the first seconds of a fault do not raise.
+    #[serde(default)]
+    pub usual_p99_ms: f64,
     pub longest_ms: f64,
     #[serde(default)]
     pub slowest: Straggler,
@@ -120,6 +123,7 @@ impl Seen {
             requests_per_second: self.requests as f64 / seconds as f64,
             p50_ms: whole.ack_ms(0.5),
             p99_ms: whole.ack_ms(0.99),
+            usual_p99_ms: Second::median_p99_ms(&self.seconds),
             p999_ms: whole.ack_ms(0.999),
             longest_ms: whole.ack_ms(1.0),
             slowest: self.slowest.clone(),

@@ -42,13 +42,23 @@ impl Sum {
     }
 
     fn table(&self, orders: &[Figures]) -> Table {
-        let waits = ["p50 ms", "p99", "p99.9", "longest", "untouched p99", "read p99", "stall"];
+        let waits = [
+            "p50 ms",
+            "p99",
+            "p99.9",
+            "longest",
+            "untouched p99",
+            "usual p99",
+            "read p99",
+            "stall",
+        ];
         let costs = ["own lag", "moves", "short s", "us/event", "messages/s", "controllers %"];
         let mut table =
             Table::new(["order", "parts checked", "acked/s"].into_iter().chain(waits).chain(costs));
         for it in orders {
             let waits = [it.p50_ms, it.p99_ms, it.p999_ms, it.longest_ms, it.untouched_p99_ms];
             let figures = [it.acknowledged_per_second].into_iter().chain(waits).chain([
+                it.usual_p99_ms,
                 it.read_p99_ms,
                 it.stall_ms,
                 it.generator_lag_p99_ms,
