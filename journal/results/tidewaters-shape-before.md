@@ -230,3 +230,60 @@ Times are in ms. [The entry](../tidewaters-shape-before.md) has the method.
 | `producers` threads: running; waiting for a core; wake-ups a ms | 3.8; 0.04; 35.0 | 4.0; 1.4; 20.3 |
 | file system at its fullest, GB: used; free | 0.76; 55.1 | 1.5; 54.3 |
 | batches sent again; new epochs | 0; 0 | 0; 0 |
+
+## The stub again
+
+| | 6x2 stub | 6x12 stub | 15x2 stub | 15x12 stub | 30x12 stub |
+| - | - | - | - | - | - |
+| events a second; peers | 60067; 5 | 59933; 5 | 150043; 14 | 150222; 14 | 150019; 14 |
+| linger, two echoes and an fsync: mean; p99 | 5.3; 6.8 | 5.3; 6.9 | 5.1; 9.6 | 5.2; 7.3 | 5.2; 6.8 |
+| wait: p50; p99; p99.9 | 5.8; 10.2; 13.9 | 5.8; 12.5; 19.5 | 9.6; 31.1; 43.0 | 6.1; 15.5; 21.5 | 5.8; 14.1; 21.0 |
+| middle fifth: linger; held; sent late; in flight | 4.9; 0; 0.30; 0.58 | 4.9; 0; 0.30; 0.55 | 4.4; 0.00; 0.61; 4.6 | 4.8; 0; 0.29; 1.1 | 4.9; 0; 0.21; 0.61 |
+| slowest 1%: linger; held; sent late; in flight | 4.8; 0; 0.75; 6.2 | 4.6; 0; 0.83; 9.9 | 4.4; 0.10; 1.5; 30.3 | 4.6; 0; 0.97; 12.4 | 4.7; 0; 1.9; 10.6 |
+| slowest 1%, % in one second; of one broker; of ten producers | 60.5; 21.8; 8.6 | 84.6; 19.9; 12.6 | 61.9; 12.6; 11.0 | 32.9; 11.2; 10.4 | 67.8; 6.1; 8.4 |
+| median second: p99; cores stolen | 9.1; 1.8 | 8.6; 1.3 | 22.7; 7.9 | 10.6; 3.0 | 10.6; 1.7 |
+| worst second: p99; cores stolen | 14.1; 3.1 | 20.1; 4.4 | 42.8; 10.1 | 18.9; 6.6 | 20.7; 6.1 |
+| generator's lag, p99 | 1.2 | 1.3 | 3.2 | 1.6 | 2.2 |
+| probes, mean: host; core; echo; fsync | 0.19; 0.00; 0.19; 0.01 | 0.19; 0.00; 0.17; 0.01 | 0.40; 0.01; 0.36; 0.01 | 0.24; 0.00; 0.21; 0.01 | 0.22; 0.05; 0.13; 0.01 |
+| probes, p99: host; core; echo; fsync | 0.71; 0.00; 0.89; 0.03 | 0.79; 0.01; 0.91; 0.05 | 2.5; 0.19; 2.3; 0.03 | 1.2; 0.08; 1.1; 0.03 | 0.94; 1.3; 0.91; 0.01 |
+| cores: brokers; controllers; generator | 4.0; 0; 2.4 | 4.0; 0; 2.4 | 10.6; 0; 4.9 | 10.7; 0; 4.7 | 14.5; 0; 5.2 |
+| stolen, % of the time wanted | 21.4 | 20.7 | 33.5 | 21.4 | 12.4 |
+| an event's CPU, us; wake-ups | 67.1; 0.32 | 66.7; 0.34 | 70.7; 0.09 | 71.0; 0.25 | 96.5; 0.76 |
+| `hawser-bench` threads: running; waiting for a core; wake-ups a ms | 4.0; 0.04; 19.2 | 4.0; 0.03; 20.3 | 10.6; 0.10; 13.1 | 10.7; 0.08; 36.9 | 14.5; 4.3; 113 |
+| `producers` threads: running; waiting for a core; wake-ups a ms | 2.1; 0.01; 24.9 | 2.1; 0.01; 25.4 | 4.3; 0.07; 19.1 | 4.1; 0.04; 32.2 | 4.4; 1.2; 38.0 |
+| file system at its fullest, GB: used; free | 0.05; 51.5 | 0.30; 51.2 | 0.13; 51.4 | 0.76; 50.8 | 1.5; 50.0 |
+| batches sent again; new epochs | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+
+## 30x12 for two minutes, journal files of 4 MiB
+
+| | 30x12 hawser |
+| - | - |
+| events a second; peers | 149985; 19.2 |
+| linger, two echoes and an fsync: mean; p99 | 4.2; 9.8 |
+| wait: p50; p99; p99.9 | 41.5; 107; 154 |
+| middle fifth: linger; held; sent late; in flight | 3.9; 0.28; 4.3; 32.9 |
+| slowest 1%: linger; held; sent late; in flight | 3.6; 4.3; 20.0; 98.1 |
+| slowest 1%, % in one second; of one broker; of ten producers | 11.0; 5.8; 10.3 |
+| median second: p99; cores stolen | 92.2; 1.7 |
+| worst second: p99; cores stolen | 185; 1.4 |
+| generator's lag, p99 | 22.9 |
+| probes, mean: host; core; echo; fsync | 0.21; 0.41; 0.16; 0.01 |
+| probes, p99: host; core; echo; fsync | 1.7; 4.2; 2.4; 0.03 |
+| stages, mean: admission; append; fsync; followers; answer | 0; 3.1; 6.5; 16.3; 4.1 |
+| a write until fsynced, mean | 5.7 |
+| commit, mean | 22.8 |
+| of that: echo; fsync; computing; for a core; timetable and host | 0.02; 0.01; 3.1; 5.9; 13.8 |
+| a broker's steps a second; messages to peers | 389; 3561 |
+| cores: brokers; controllers; generator | 23.2; 0.17; 3.9 |
+| stolen, % of the time wanted | 7.9 |
+| an event's CPU, us; wake-ups | 156; 1.1 |
+| `broker` threads: running; waiting for a core; wake-ups a ms | 8.9; 15.7; 23.5 |
+| `hawser` threads: running; waiting for a core; wake-ups a ms | 0.11; 0.64; 1.2 |
+| `journal` threads: running; waiting for a core; wake-ups a ms | 6.9; 47.2; 94.9 |
+| `maintenance` threads: running; waiting for a core; wake-ups a ms | 1.3; 2.8; 2.9 |
+| `metadata` threads: running; waiting for a core; wake-ups a ms | 0.06; 0.38; 0.65 |
+| `network` threads: running; waiting for a core; wake-ups a ms | 5.8; 15.2; 29.6 |
+| `shards` threads: running; waiting for a core; wake-ups a ms | 0.07; 4.1; 5.5 |
+| `producers` threads: running; waiting for a core; wake-ups a ms | 3.2; 7.2; 8.8 |
+| file system at its fullest, GB: used; free | 36.3; 15.3 |
+| batches sent again; new epochs | 846; 556 |
