@@ -79,7 +79,7 @@ But the host may also decide the state. 30 x 12 had cores to spare only in the r
 
 ## The generator
 
-Its threads wait for cores as the brokers' do. So we gave those that drive producers a niceness of -20 (`COMMIT`, since reverted), and ran 30 x 12 for 8 s, in turns:
+Its threads wait for cores as the brokers' do. So we gave those that drive producers a niceness of -20 (`7d7233d1`, since reverted), and ran 30 x 12 for 8 s, in turns:
 
 | | its lag, p99 | the slowest 1% were sent late by | a commit, mean | the wait, p99 |
 |---|---|---|---|---|
