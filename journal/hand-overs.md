@@ -54,7 +54,7 @@ Its batches have 0 for the epochs that it does not know, where most clients writ
 | one stop of Kafka's, five writers | 7 | | 2 / 18 | 263 / 0 |
 
 KafkaJS lost more at stops than before. The likely reason: a write that was stored and answered as in doubt made it look the leaders up, at no cost if it then skipped that write. Now that write succeeds, and the next is refused.
-By its source, it would survive a stop whose broker closed its idle connections and accepted no new ones, since it then fails before it sends anything. That was not tried.
+By its source, it would survive a stop whose broker closed its idle connections and accepted no new ones, since it then fails before it sends anything. That [has since been built](bugs/kafkajs-loses-records-at-a-stop.md).
 
 ## Overdue writes
 

@@ -9,3 +9,5 @@ Found by a tester of the stock clients on `885b8202`. It takes a kill or a cut i
 **Narrowed.** A consumer's first commit is no longer probed if it follows a SyncGroup, and the wait for a closure comes before the byte. Neither has been run against the tester's script.
 
 **What is left.** An overtaken commit, an admin client's first or overtaken change, and a producer's first call are still probed. Without the byte, a request that a cut has held up would pass.
+
+**Rejected by argument.** TCP's urgent byte would be acknowledged without entering the client's stream. But a firewall that clears the flag makes it part of the stream, which would spoil every probed answer for every client. No test shows the crash.

@@ -124,10 +124,11 @@ impl Requests {
         self.shares.disconnect(out, connection);
     }
 
-    /// The handover will set many lookups off, so clients that cannot lose one are sent away beforehand.
+    /// The handover will set many lookups off, so clients that cannot lose one are sent away beforehand. So is
+    /// KafkaJS's producer: it cannot connect again, and so looks the leaders up before it sends any part of its next `send`.
     pub fn begin_stop(&self, out: &mut Outbox) {
         self.connections
-            .of(|it| it.answers_before_closing)
+            .of(|it| it.profile.answers_before_closing || it.may_lose_refused_records)
             .for_each(|it| out.push(Effect::Close(it)));
     }
 

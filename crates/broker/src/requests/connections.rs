@@ -35,6 +35,8 @@ pub struct Connection {
     pub source: Source,
     /// For its latest request.
     pub profile: Profile,
+    /// Whether it has carried a Produce request that looks like KafkaJS's.
+    pub may_lose_refused_records: bool,
     software: Software,
     rights: Option<(AccessVersion, Rights)>,
 }
@@ -74,9 +76,18 @@ impl Connections {
             opened_after: view.clock.cluster_now().earliest,
             ..Source::default()
         };
-        let (profile, software, rights) = Default::default();
-        self.open
-            .insert(id, Connection { client, listener, user, source, profile, software, rights });
+        let (profile, may_lose_refused_records, software, rights) = Default::default();
+        let new = Connection {
+            client,
+            listener,
+            user,
+            source,
+            profile,
+            may_lose_refused_records,
+            software,
+            rights,
+        };
+        self.open.insert(id, new);
     }
 
     pub fn note_software(&mut self, id: ConnectionId, greeting: &Greeting) {
@@ -88,8 +99,8 @@ impl Connections {
         }
     }
 
-    pub fn of(&self, is_wanted: fn(Profile) -> bool) -> impl Iterator<Item = ConnectionId> {
-        self.open.iter().filter(move |(_, it)| is_wanted(it.profile)).map(|(id, _)| *id)
+    pub fn of(&self, is_wanted: fn(&Connection) -> bool) -> impl Iterator<Item = ConnectionId> {
+        self.open.iter().filter(move |(_, it)| is_wanted(it)).map(|(id, _)| *id)
     }
 
     pub fn prefetch(&self, id: ConnectionId) {
@@ -105,6 +116,9 @@ impl Connections {
             it.software.note_request(&request.header);
             it.profile = it.software.profile(request.header.key, request.header.version);
             it.source.keeps_connections = it.profile.fails_doubtful_writes;
+            if let RequestBody::Produce(body) = &request.body {
+                it.may_lose_refused_records |= it.profile.is_like_kafkajs(body);
+            }
         }
     }
 

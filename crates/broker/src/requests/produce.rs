@@ -149,6 +149,8 @@ impl Producers {
         version: i16,
         request: produce::Request,
     ) -> Progress<Produce> {
+        let is_whole =
+            request.partitions.len() > 1 && request.acks != 0 && profile.is_like_kafkajs(&request);
         let produce::Request { acks, timeout, partitions, transactional_id } = request;
         let (is_trusted, asked_at) = (rights.are_unlimited(), cx.view.now());
         let terms =
@@ -166,9 +168,6 @@ impl Producers {
             serial,
             transactional_id,
         };
-        let is_whole = profile.may_repeat_whole_requests
-            && (partitions.len() > 1 && acks != 0)
-            && partitions.iter().flat_map(|it| &it.batch).any(|it| it.has_zeros_for_unknown);
 
         let mut batches = Parts::with_capacity(partitions.len());
         for (place, partition) in partitions.into_iter().enumerate() {

@@ -10,6 +10,7 @@
 use hawser_protocol::kafka::Header;
 use hawser_protocol::kafka::client::CLIENT_ID;
 use hawser_protocol::kafka::messages::ApiKey;
+use hawser_protocol::kafka::produce;
 
 use crate::event::Greeting;
 
@@ -85,6 +86,14 @@ pub struct Profile {
     /// A transaction's write that may be late gets a final error, and its connection is closed only at
     /// the abort. KafkaJS would meet a closure with a retry in which it spreads its records anew.
     pub fails_doubtful_writes: bool,
+}
+
+impl Profile {
+    /// See [`Self::may_repeat_whole_requests`].
+    pub fn is_like_kafkajs(self, request: &produce::Request) -> bool {
+        let mut batches = request.partitions.iter().flat_map(|it| &it.batch);
+        self.may_repeat_whole_requests && batches.any(|it| it.has_zeros_for_unknown)
+    }
 }
 
 impl Software {

@@ -112,3 +112,18 @@ fn its_offsets_wait_for_a_new_coordinator_to_load() {
     let answer = sim.finish::<TxnOffsetCommitRequest>(&pending).unwrap();
     assert_eq!(answer.topics[0].partitions[0].error_code, 0);
 }
+
+#[test]
+fn a_stopping_broker_closes_its_connection_before_it_could_refuse_a_send() {
+    let (mut sim, mut producer) = Producer::new();
+    producer.send(&mut sim, ["kept"; 2]).unwrap();
+    let other = sim.open(A);
+    let parcel = Parcel::plain(producer.partitions[0], "other");
+    let request = requests::produce(&[(&sim.target(parcel.partition), &parcel.batch)], seconds(10));
+    sim.request_on(&other, &request, PRODUCE_VERSION).unwrap();
+
+    sim.stop(A);
+    sim.run_for(millis(50));
+
+    assert_eq!([producer.connection, other].map(|it| sim.is_open(&it)), [false, true]);
+}
