@@ -78,6 +78,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [What limits a copy](what-limits-a-copy.md)
 - [Placement, repair and balance](placement.md)
 - [Balancing by traffic](balance-by-traffic.md)
+- [What a peer, a tick and another broker's change cost](what-a-peer-costs.md)
 - [One hand-over for every planned change of leader](hand-overs.md)
 - [One gate for all moves](one-gate-for-moves.md)
 
