@@ -16,7 +16,6 @@ use clap::Parser;
 use crate::commands::Command;
 
 fn main() {
-    memory::put_off_huge_pages();
     let code = commands::run(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

@@ -73,5 +73,5 @@ pub use authenticator::{jwks, tokens};
 pub use disks::folders::CONTROLLER_FOLDER;
 pub use node::run;
 pub use preflight::check;
-pub use process::{hosted_replicas, keep_files_private, processor_time};
+pub use process::{keep_files_private, processor_time};
 pub use tls::{crypto_provider, key_stores, pem_files};

@@ -3,7 +3,6 @@
 use std::backtrace::Backtrace;
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use hawser_storage::OpenError;
@@ -19,8 +18,6 @@ use crate::lifecycle::{Lifecycle, State};
 use crate::{log, open_files};
 
 thread_local!(static IS_CONTAINED: Cell<bool> = const { Cell::new(false) });
-
-static REPLICAS: AtomicUsize = AtomicUsize::new(0);
 
 /// Starts the log, makes panics abort, and raises the limit on open files. Returns that limit.
 pub fn prepare(settings: &ProcessSettings) -> u64 {
@@ -72,15 +69,6 @@ fn raise_open_file_limit() -> u64 {
 /// The CPU time that all threads together have used.
 pub fn processor_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
-}
-
-/// How many replicas the process's broker hosts, if it has one.
-pub fn hosted_replicas() -> usize {
-    REPLICAS.load(Relaxed)
-}
-
-pub fn note_hosted_replicas(count: usize) {
-    REPLICAS.store(count, Relaxed);
 }
 
 /// Tells systemd once the node has started, so that `systemctl restart` returns only when it is

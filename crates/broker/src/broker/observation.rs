@@ -47,11 +47,6 @@ impl Broker {
         }
     }
 
-    /// How many replicas it hosts.
-    pub fn replica_count(&self) -> usize {
-        self.replicas.replicas().count()
-    }
-
     /// All the metrics. This walks every replica and waiting request, so call it only on demand.
     pub fn metrics(&self) -> BrokerMetrics {
         let mut metrics = BrokerMetrics { waiting: self.requests.waiting(), ..self.traffic() };
