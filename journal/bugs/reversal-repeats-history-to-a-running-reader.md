@@ -1,6 +1,6 @@
 # A reversal gives a reader that has reconnected its whole history again
 
-Status: fixed, wrong answer
+Status: open
 
 Found by a tester of clients' records. A share worker outlived the first site's outage, and after the reversal was given all its 40,000 jobs again.
 
@@ -13,3 +13,6 @@ Found by a tester of clients' records. A share worker outlived the first site's 
 **Not changed.** A consumer group's members choose their own positions, so they must still be stopped first.
 
 **Test.** `a_share_member_that_outlives_a_reversal_goes_on_where_the_other_site_has_stopped`.
+
+**Still open.** The fix holds only while the replaced topic exists, since `awaits_promotion` knows a reversal by it. A tester deleted it before moving back, as the runbook allows. Deleted at once, a stock worker got all 300 finished jobs again;
+deleted later, it got each of the other site's next 100. The copy's origin should say that it has replaced a topic. No test shows this yet.

@@ -23,9 +23,6 @@ pub struct Round {
     /// On this process's monotonic clock.
     during: Range<Timestamp>,
     ends: BTreeMap<SourceTopicId, Vec<End>>,
-    /// Where the copies end of the topics that the source no longer lists. Their cuts must keep up with
-    /// the others, or a transaction would be in doubt only there.
-    gone: BTreeMap<SourceTopicId, Vec<Offset>>,
 }
 
 #[derive(Default)]
@@ -48,18 +45,13 @@ impl Round {
     pub fn new<'a>(
         during: Range<Timestamp>,
         topics: impl Iterator<Item = &'a SurveyedTopic>,
-        gone: BTreeMap<SourceTopicId, Vec<Offset>>,
     ) -> Option<Self> {
         let ends = topics.map(|it| Some((it.id, it.ends.iter().copied().collect::<Option<_>>()?)));
-        Some(Self { during, ends: ends.collect::<Option<_>>()?, gone })
+        Some(Self { during, ends: ends.collect::<Option<_>>()? })
     }
 
     fn end(&self, topic: SourceTopicId, index: usize) -> Option<&End> {
         self.ends.get(&topic)?.get(index)
-    }
-
-    fn log_end(&self, topic: SourceTopicId, index: usize) -> Option<Offset> {
-        self.end(topic, index).map(log_end).or_else(|| self.gone.get(&topic)?.get(index).copied())
     }
 
     fn is_reached(&self, offset: impl Fn(SourceTopicId, usize) -> Option<Offset>) -> bool {
@@ -112,16 +104,14 @@ impl Rounds {
         let place = self.candidates.iter().rposition(is_proved)?;
         self.candidates.drain(..place);
         let Candidate { round, earlier, .. } = &self.candidates[0];
-        let cut = |topic, index| {
-            let from = earlier.as_ref().and_then(|it| Some(it[0].end(topic, index)?.last_stable));
-            let settled = earlier.as_ref().and_then(|it| it[1].log_end(topic, index));
-            let [from, settled, ended] =
-                [from, settled, round.log_end(topic, index)].map(Option::unwrap_or_default);
-            Cut { from, settled, ended }
+        let cut = |topic, index, end| {
+            let earlier = |place: usize| earlier.as_ref()?[place].end(topic, index);
+            let from = earlier(0).map_or(Offset::ZERO, |it| it.last_stable);
+            Cut { from, settled: earlier(1).map_or(Offset::ZERO, log_end), ended: log_end(end) }
         };
-        let listed = round.ends.iter().map(|(&topic, ends)| (topic, ends.len()));
-        let all = listed.chain(round.gone.iter().map(|(&topic, ends)| (topic, ends.len())));
-        let cuts = all.map(|(topic, count)| (topic, (0..count).map(|it| cut(topic, it)).collect()));
+        let cuts = round.ends.iter().map(|(&topic, ends)| {
+            (topic, ends.iter().enumerate().map(|(index, end)| cut(topic, index, end)).collect())
+        });
         Some(cuts.collect())
     }
 }

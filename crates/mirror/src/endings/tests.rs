@@ -112,7 +112,7 @@ impl Source {
             }));
         }
         let topic = SurveyedTopic { id: TOPIC, ends, starts: Vec::new() };
-        Round::new(began..Timestamp::new(self.now), [&topic].into_iter(), BTreeMap::new()).unwrap()
+        Round::new(began..Timestamp::new(self.now), [&topic].into_iter()).unwrap()
     }
 
     /// For each transaction, whether it is in doubt in each partition whose copy has its commit.

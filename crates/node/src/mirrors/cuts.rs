@@ -15,7 +15,7 @@ use hawser_mirror::endings::{Endings, Search};
 use hawser_mirror::rounds::Round;
 use hawser_mirror::survey::SurveyedTopic;
 use hawser_mirror::topics::{self, Selector};
-use hawser_model::metadata::{Cluster, Cut, HaltCause, Origin, SourceTopicId, Topic};
+use hawser_model::metadata::{Cluster, Cut, HaltCause, Origin, SourceTopicId};
 use hawser_model::{Offset, PartitionId, Timestamp};
 use hawser_protocol::peer::admin::MirrorChange;
 
@@ -77,27 +77,7 @@ pub fn add_round(
         }
         None => !is_refused(name),
     });
-    let gone = ends_of_gone(worker, cluster, surveyed);
-    let round = gone.and_then(|gone| Round::new(began..now(), copied.map(|it| it.1), gone));
-    round.map(|it| worker.rounds.lock().add(it)).is_some()
-}
-
-/// Where the copies end whose topics the source does not list. `None` unless every leader has answered.
-fn ends_of_gone(
-    worker: &Worker,
-    cluster: &Cluster,
-    surveyed: &BTreeMap<String, SurveyedTopic>,
-) -> Option<BTreeMap<SourceTopicId, Vec<Offset>>> {
-    let gone = topics::copies(cluster, &worker.mirror.name).filter(|(topic, origin)| {
-        !origin.source_id.is_closure()
-            && surveyed.get(&topic.name).is_none_or(|it| it.id != origin.source_id)
-    });
-    let gone = Vec::from_iter(gone);
-    let partitions = gone.iter().flat_map(|it| it.0.partitions()).map(|it| it.0);
-    let ends = confirmed::ask_leaders(worker, cluster, partitions, None);
-    let of_topic =
-        |it: &Topic| it.partitions().map(|it| ends.get(&it.0).copied()).collect::<Option<_>>();
-    gone.into_iter().map(|(topic, origin)| Some((origin.source_id, of_topic(topic)?))).collect()
+    Round::new(began..now(), copied.map(|it| it.1)).map(|it| worker.rounds.lock().add(it)).is_some()
 }
 
 pub fn record_latest(worker: &Worker, cluster: &Cluster) -> Result<()> {
