@@ -168,6 +168,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Blocks in place of batches, and what a batch costs without them](blocks.md)
 - [Lean requests: the connection's task, Fetch, the archive and the build](lean-requests.md)
 - [Hand-offs, system calls and memory](hand-offs.md)
+- [The cluster's own bursts, two old stalls, and large brokers](bursts.md)
 - [Cold reads of large batches](cold-reads.md)
 - [The scale targets on one machine](scale-on-one-machine.md)
 

@@ -57,7 +57,7 @@ With 12 peers or more a round lasts 4 ms [as before](rounds.md), with three look
 
 **The CPU rose by a fifth, and the machine's by more than a third.** A device that sorting no longer fills takes two to four times the operations. We take the kernel's part for ext4 marking new extents as written, which the zeros used to spare it, but have no profile of that.
 
-**One stall is untraced.** In three of nine shorter runs all writers stood still once, for 1.5 to 3 s, 42 to 56 s after the load began. One of the runs above had 0.25 s at that time. Our guesses are the host's [change of speed](deferring.md#the-device-has-two-speeds), which more bytes used to bring on within the warm-up, and slow discards.
+**One stall was untraced,** and is [the device's](bursts.md#the-fleets-stall-was-the-device). In three of nine shorter runs all writers stood still once, for 1.5 to 3 s, 42 to 56 s after the load began. One of the runs above had 0.25 s at that time. Our guesses are the host's [change of speed](deferring.md#the-device-has-two-speeds), which more bytes used to bring on within the warm-up, and slow discards.
 
 In runs of 30 s, with nothing beside them, the depot had a p50 of 14.2 to 14.3 and a p99 of 23 to 27, and the standard load 5.6 to 6.2 and 12 to 18. Their group commits are small, and the device was sent 7.7 and 5.3 bytes for a byte.
 

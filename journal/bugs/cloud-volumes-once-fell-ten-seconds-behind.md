@@ -1,7 +1,10 @@
 # The fleet on cloud volumes once fell ten seconds behind
 
-Status: open
+Status: not fixed
 
-One run of `hawser-bench card cloud` at `5881dab0` had a p99 of 10.6 s. Its host stole 6.7% of the CPU. It is not traced, and no test shows it.
+A fault of the test machine, as far as it can be shown. One run of `hawser-bench card cloud` at `5881dab0` had a p99 of 10.6 s, from a backlog in its first minute. Its host stole 6.7% of the CPU.
 
-The commits' spacing and the pacer had just been changed. But the next run, at `daeca043`, had a p99 of 36 ms, and [six runs on separate machines](../the-number.md#again-on-three-sets-of-machines) at 180,000 a second stayed under 720.
+**Cause.** The row's volumes are in memory, and a new VM's host supplies each page when it is first touched. [A traced first run](../bursts.md#the-cloud-rows-stall-was-untouched-memory) had commits of 55 ms and a p99 of 320, with its volumes under both caps, until files were reused.
+After the memory had been touched, the p99 was 17 to 30. The original run has no trace, so its cause is inferred.
+
+Touch a new VM's memory before this row, or discard the first run.

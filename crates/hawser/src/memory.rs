@@ -5,7 +5,7 @@
 //! they were cut from a used buffer. So a node that has just started gives large blocks back at once.
 //!
 //! Huge pages are off, since they cost an idle node 35 MB. `MIMALLOC_ALLOW_THP=1` turns them on, which
-//! saves a broker of eight busy cores about 5% of its CPU (`journal/hand-offs.md`).
+//! shortens the waits of a broker of eight busy cores by about a tenth (`journal/bursts.md`).
 
 use std::time::Duration;
 
