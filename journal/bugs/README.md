@@ -8,16 +8,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [Behind nginx, an abort makes KafkaJS lose and double records of the next transaction](abort-behind-nginx-makes-kafkajs-lose-records.md)
-- [Backfill stops at a gap that nobody can fill, so an unclean election gives up too much, or cannot be run](backfill-stops-at-a-gap-without-a-source.md)
 - [The device's budget misses a bound that the pacer before it kept](budget-misses-the-old-pacers-bounds.md)
 - [The chart often puts two controllers in one zone](chart-puts-two-controllers-in-one-zone.md)
-- [The fleet on cloud volumes once fell ten seconds behind](cloud-volumes-once-fell-ten-seconds-behind.md)
-- [After an unclean election, a compacted partition's replicas can differ for good](compacted-replicas-differ-after-a-loss.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
-- [A group starts by its old configs if its coordinator has not heard of the new ones either](cut-off-coordinator-starts-a-group-by-old-configs.md)
 - [A topic that a mirror's source has deleted keeps a stale cut](deleted-source-topic-keeps-a-stale-cut.md)
 - [A short move can end before its broken link is found](drain-can-outrun-a-broken-link.md)
-- [An unclean election is demanded for a batch that the object store has, and calls it lost](election-calls-uploaded-records-lost.md)
 - [On slow disks, a transactional producer with short timeouts commits nothing](first-write-of-a-transaction-outlasts-its-client.md)
 - [A coordinator's followers keep every deleted group](followers-keep-deleted-groups.md)
 - [A full disk with thousands of small partitions frees nothing](full-disk-with-many-partitions-frees-nothing.md)
@@ -27,9 +22,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Some producers still lose records when an operator moves a leader](kafkajs-loses-records-at-a-stop.md)
 - [During an upgrade, commits wait for a slow disk's trial](old-leaders-wait-for-a-slow-new-replica.md)
 - [After an abort, transactions of sarama 1.45 and 1.46 fail](older-sarama-fails-transactions-after-an-abort.md)
-- [After a reversal, a pattern consumer reads the topic that was set aside](pattern-consumer-reads-a-replaced-topic.md)
 - [A probe's byte can crash KafkaJS](probe-crashes-kafkajs.md)
-- [An unforced promotion passes an idle copy that has lost records](promotion-passes-a-copy-that-lacks-records.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [A restore doubts all history while a newly tiered topic is only partly uploaded](restore-doubts-all-during-a-first-upload.md)
@@ -49,6 +42,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [aiokafka's consumer hangs if it is stopped just after its coordinator has moved](aiokafka-cannot-stop-after-its-coordinator-has-moved.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
+- [The fleet on cloud volumes once fell ten seconds behind](cloud-volumes-once-fell-ten-seconds-behind.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [Two seeds of the crash model failed on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
@@ -88,6 +82,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again if the disks that should show an added broker were full or had been emptied](added-broker-leaves-no-trace.md)
 - [A topic that was created under a member was skipped if that member went](awaited-topic-is-skipped.md)
 - [A backfill that Kafka still kept was deleted at the promotion](backfill-from-kafka-expires-at-the-promotion.md)
+- [Backfill stops at a gap that nobody can fill, so an unclean election gives up too much, or cannot be run](backfill-stops-at-a-gap-without-a-source.md)
 - [An unclean election gave up what was uploaded after the controllers' backup](backup-gives-up-uploaded-records.md)
 - [Controllers that were restored to a cluster's first moments took unmounted disks for new ones](backup-lists-a-founder-without-disks.md)
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
@@ -110,6 +105,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A corrupt batch that the last replica did not know to be committed ended its log](corrupt-uncommitted-batch-ends-the-log.md)
 - [A journal that was cut off inside a group commit did not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
 - [Cut-off brokers acknowledged writes to a deleted topic after a new one had taken its name](cut-off-brokers-commit-to-a-deleted-namesake.md)
+- [A group starts by its old configs if its coordinator has not heard of the new ones either](cut-off-coordinator-starts-a-group-by-old-configs.md)
 - [Replicas that were cut off together compacted by settings that had been changed](cut-off-replicas-compact-by-old-settings.md)
 - [Replicas that had each lost another uncommitted batch did not repair one another](damaged-replicas-do-not-repair-one-another.md)
 - [The way back lost a group's offsets to a dead member](dead-members-cost-a-group-its-offsets.md)
@@ -179,6 +175,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A paused broker still made the change of a client that keeps its connection after a timeout](probe-passes-a-timed-out-change.md)
 - [An unforced promotion believed a deposed leader of Kafka's](promotion-believes-a-deposed-leader.md)
 - [An unforced promotion lost the offsets of a committed transaction](promotion-misses-pending-offsets.md)
+- [An unforced promotion passes an idle copy that has lost records](promotion-passes-a-copy-that-lacks-records.md)
 - [An unforced promotion passed a topic that the mirror's user could not see](promotion-passes-a-hidden-topic.md)
 - [An unforced promotion lost what Kafka had acknowledged under `min.insync.replicas`](promotion-passes-a-kafka-under-min-isr.md)
 - [An unforced promotion passed groups that it could not see](promotion-passes-unseen-groups.md)
@@ -323,6 +320,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The runbook's last commit showed a part of the transaction that had just been aborted](commit-of-the-rest-shows-an-aborted-part.md)
 - [A torn transaction is shown in part if compaction has left a hole among its batches](compacted-hole-hides-a-torn-transaction.md)
 - [Offsets that compaction had emptied stalled librdkafka, and got dead letters](compacted-offsets-are-acquired.md)
+- [After an unclean election, a compacted partition's replicas can differ for good](compacted-replicas-differ-after-a-loss.md)
 - [A topic config read back changed](config-reads-back-changed.md)
 - [`flush.ms=banana` was accepted](config-without-effect-takes-any-text.md)
 - [The console said that a topic beyond the largest 500 did not exist](console-denies-small-topics.md)
@@ -358,6 +356,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A drained disk reads as not cordoned while no controller answers](drained-disk-reads-as-not-cordoned.md)
 - [A recovery that was lost before its election passed for a change that would be undone](dropped-recovery-passes-for-a-lost-change.md)
 - [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
+- [An unclean election is demanded for a batch that the object store has, and calls it lost](election-calls-uploaded-records-lost.md)
 - [Restored controllers used offsets again once an absent holder came back empty, or its follower was removed](emptied-rival-leaves-no-skip.md)
 - [An emptied controller took another empty one's word, and the metadata forked](empty-controllers-vouch-for-each-other.md)
 - [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
@@ -430,6 +429,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An unclean election hid at most 1,000 torn transactions of a partition](only-a-thousand-torn-transactions-are-hidden.md)
 - [`hawser elect-unclean` counted too few lost records if two branches of the metadata had both skipped](other-branchs-skip-hides-lost-records.md)
 - [A look that had begun for one mirror changed the next mirror of that name](outdated-look-changes-the-next-mirror.md)
+- [After a reversal, a pattern consumer reads the topic that was set aside](pattern-consumer-reads-a-replaced-topic.md)
 - [A paused broker denied a write by its old ACLs](paused-broker-denies-a-granted-write.md)
 - [`hawser remove-broker --plan` leaves two small traces in the active controller](plan-of-remove-broker-leaves-traces.md)
 - [A move of a leader doubled the records of producers without idempotence](planned-change-of-leader-doubles-records.md)
