@@ -377,7 +377,7 @@ impl Queue {
                     None => {
                         let reset = cx.view.share_config(&self.group).reset;
                         self.unconfirmed_reset = Some(reset.to_string());
-                        Phase::Starting(epoch, Start::new(cx, reset))
+                        Phase::Starting(epoch, Start::new(cx, reset, Offset::MAX))
                     }
                 };
                 self.link.note_answer(cx.out(), self.link.last_sent(), now);
@@ -404,11 +404,11 @@ impl Queue {
     /// The metadata has every change that was acknowledged before the start was found.
     pub fn confirm_start(&mut self, cx: &mut Context) {
         let reset = cx.view.share_config(&self.group).reset;
-        if let Phase::Serving(epoch, _) = self.phase
+        if let Phase::Serving(epoch, ref delivery) = self.phase
             && self.unconfirmed_reset.take().is_some_and(|it| it != reset.to_string())
         {
             self.terms = terms(cx.view, &self.group, true);
-            self.phase = Phase::Starting(epoch, Start::new(cx, reset));
+            self.phase = Phase::Starting(epoch, Start::new(cx, reset, delivery.start()));
             let now = cx.view.now();
             self.link.note_answer(cx.out(), self.link.last_sent(), now);
         }

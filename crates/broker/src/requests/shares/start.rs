@@ -29,6 +29,8 @@ pub struct Start {
     time: Option<Timestamp>,
     /// The start is not before this offset.
     from: Offset,
+    /// Nor after this one, which an earlier leader may have stored by a config that was in force.
+    until: Offset,
     is_found: bool,
     /// The end of the offsets that are being searched, and whether they are in the object store.
     searched_end: Option<(Offset, bool)>,
@@ -36,7 +38,7 @@ pub struct Start {
 }
 
 impl Start {
-    pub fn new(cx: &Context, reset: Reset) -> Self {
+    pub fn new(cx: &Context, reset: Reset, until: Offset) -> Self {
         let time = match reset {
             Reset::ByDuration(age) => {
                 let age = age.as_millis().try_into().unwrap_or(i64::MAX);
@@ -47,7 +49,7 @@ impl Start {
             Reset::Latest | Reset::Earliest => None,
         };
         let is_found = reset == Reset::Earliest;
-        Self { time, from: Offset::ZERO, is_found, searched_end: None, paused_until: None }
+        Self { time, from: Offset::ZERO, until, is_found, searched_end: None, paused_until: None }
     }
 
     /// Goes on with the search: the object store's part of the log first, and then the disk's.
@@ -58,7 +60,7 @@ impl Start {
         self.from = self.from.max(log.earliest());
         self.paused_until.take_if(|it| *it <= now);
         match self.time {
-            _ if self.is_found => return Some(self.from),
+            _ if self.is_found => return Some(self.from.min(self.until)),
             _ if self.searched_end.is_some() || self.paused_until.is_some() => {}
             _ if !leader.knows_high_watermark(log) => self.paused_until = Some(now + RETRY_PAUSE),
             Some(time) if self.from < end => {
@@ -68,7 +70,7 @@ impl Start {
                 cx.read_for(home.task(QueueTask::Search), home.replica_id, self.from..end, query);
                 self.searched_end = Some((end, is_remote));
             }
-            _ => return Some(end),
+            _ => return Some(end.min(self.until)),
         }
         None
     }

@@ -87,11 +87,16 @@ fn a_leader_that_has_not_heard_of_the_topic_for_letters_confirms_no_rejection() 
 /// [`C`] is leader and coordinator, and hears no controller. It answers the group's first fetch after one job
 /// has been written, and these configs have been set.
 fn first_fetch_while_cut_off(
+    heard: &[(&'static str, &'static str)],
     configs: &[(&'static str, &'static str)],
 ) -> (Sim, PartitionId, Worker, ObstacleId) {
     let (mut sim, ..) = depot(&[], &[]);
     let jobs = sim.create_partition([C, A, B]);
     subscribe(&mut sim, jobs, &[]);
+    if !heard.is_empty() {
+        configure_group(&mut sim, heard);
+        sim.run_for(seconds(1));
+    }
     assert_eq!([sim.leader(jobs), Some(coordinator(&sim))], [Some(C); 2]);
     sim.write(&Parcel::plain(jobs, "job"));
     let mut ann = Worker::at(&mut sim, C, "ann", jobs);
@@ -104,7 +109,7 @@ fn first_fetch_while_cut_off(
 
 #[test]
 fn no_start_is_found_while_neither_the_leader_nor_the_coordinator_has_heard_of_the_configs() {
-    let (mut sim, _, mut ann, delay) = first_fetch_while_cut_off(&[EARLIEST]);
+    let (mut sim, _, mut ann, delay) = first_fetch_while_cut_off(&[], &[EARLIEST]);
     sim.clear(delay);
     sim.run_for(seconds(1));
     assert_eq!(ann.drain(&mut sim), ["job"], "the job was skipped");
@@ -113,7 +118,7 @@ fn no_start_is_found_while_neither_the_leader_nor_the_coordinator_has_heard_of_t
 #[test]
 fn the_next_leader_keeps_an_unconfirmed_start_unless_the_configs_had_changed() {
     for (configs, due) in [(&[EARLIEST][..], &["job", "later"][..]), (&[], &["later"])] {
-        let (mut sim, jobs, ..) = first_fetch_while_cut_off(configs);
+        let (mut sim, jobs, ..) = first_fetch_while_cut_off(&[], configs);
         sim.write(&Parcel::plain(jobs, "later"));
         sim.kill(C, Crash);
         let leader = sim.run_until_led_by_another_than(jobs, C);
@@ -122,6 +127,21 @@ fn the_next_leader_keeps_an_unconfirmed_start_unless_the_configs_had_changed() {
         bob.next.max_wait_ms = 500;
         assert_eq!(bob.drain(&mut sim), due);
     }
+}
+
+#[test]
+fn a_later_change_of_the_configs_moves_no_unconfirmed_start_past_a_job() {
+    let (mut sim, jobs, ..) = first_fetch_while_cut_off(&[EARLIEST], &[]);
+    sim.kill(C, Crash);
+    let leader = sim.run_until_led_by_another_than(jobs, C);
+    sim.run_for(seconds(5));
+
+    configure_group(&mut sim, &[(EARLIEST.0, "latest")]);
+
+    sim.run_for(seconds(1));
+    let mut bob = Worker::at(&mut sim, leader, "bob", jobs);
+    bob.next.max_wait_ms = 500;
+    assert_eq!(bob.drain(&mut sim), ["job"]);
 }
 
 #[test]
