@@ -9,7 +9,7 @@
 | The stalls on cloud volumes and of the fleet | Both were the test machines' |
 | An idle disk's tick costs next to nothing | Not changed: 0.15 ms |
 
-**Method.** A VM of 32 cores that ran nothing else. [A patch](results/bursts/trace-and-switches.patch) logs every job of every disk, and switches each change off. [A script](results/bursts/watch.py) runs a load beside witnesses that share only the machine with the brokers. Waits are in ms.
+**Method.** A VM of 32 cores that ran nothing else. [A patch](results/bursts/trace-and-switches.patch) logs every job of every disk, and switches each change off. A script (`results/bursts/watch.py` in `272acee7`) runs a load beside witnesses that share only the machine with the brokers. Waits are in ms.
 
 ## What all disks did at once
 
