@@ -87,8 +87,15 @@ impl Chore for Expiry {
         self.written_by
             .take_if(|(end, _)| objects.iter().any(|it| is_undated(it) && it.end > *end));
         let Some(listed) = listing else { return self.expire_owed(work, led, &objects) };
+        let is_kept = |it: &ObjectSummary| it.end > led.partition.start.offset;
+        let was_known = self.oldest.as_ref().is_some_and(is_kept);
         self.oldest = objects.first().copied();
-        let wait = self.judge_total(work, led, &listed, &objects).map(|before| {
+        let verdict = self.judge_total(work, led, &listed, &objects);
+        // Only the oldest was listed. Those after it may be due too, and a deletion takes as long for one as for all.
+        if verdict.is_ok() && !was_known && self.oldest.as_ref().is_some_and(is_kept) {
+            return Next::Again;
+        }
+        let wait = verdict.map(|before| {
             let proposer = work.parts.replicas.get(led.replica_id).zip(Some(led.partition.epoch));
             let reason = DeletionReason::Retention(led.topic.retention());
             work.parts.starts.propose(work.env.out, proposer, before, reason, Waiter::Nobody);
