@@ -871,6 +871,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Nothing expired after the cluster time had leapt ahead and then gone back](suspension-outlives-a-set-back-time.md)
 - [A test read a transaction before its marker was written](test-reads-before-the-marker.md)
 - [A client id or offset metadata that is not UTF-8 got its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
+- [A backlog of tiered objects expires one at a time](tiered-objects-expire-one-at-a-time.md)
 - [After the cluster time went back, one object stopped a tiered partition's expiry](tiered-seeds-after-lost-metadata.md)
 - [A cluster that tiers by default could not mirror compacted or short-lived topics](tiering-by-default-stops-a-mirror.md)
 - [Torture stopped a cluster in the middle of a move, and called the unfinished replicas broken](torture-stops-a-cluster-that-is-moving.md)

@@ -1,6 +1,6 @@
 # A backlog of tiered objects expires one at a time
 
-Status: fixed, stall
+Status: fixed, other
 
 Found by the simulator, in seed 919 of `68f5d7e7`. After an outage some 30 objects were due, and the log start passed one of them in each half second, until the run's bound was up.
 
