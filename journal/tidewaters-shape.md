@@ -73,7 +73,7 @@ Three limits are deliberate:
 - **16 ms at most.** By arithmetic a follower with rounds of 32 ms is 25 ms later than its peers, and the margin for a slow disk is 20.
 - **A thin crowd only at 16 ms.** Shorter rounds would wake it for more looks than it has events.
 
-It does not see time that a VM's host takes.
+It does not see time that a VM's host takes. And it [costs 20 ms where a neighbour causes the wait](bugs/a-busy-neighbour-stretches-rounds.md).
 
 ## Smaller changes
 
