@@ -114,8 +114,8 @@ impl Journals {
     }
 
     fn sleep(&self, state: &mut MutexGuard<State>, now: Instant) {
-        let (thread, set) = (thread::current(), state.alarm());
-        let alarm = state.roster.next_due(now).filter(|&due| set.is_none_or(|set| due < set));
+        let thread = thread::current();
+        let alarm = state.roster.alarm_beside(state.asleep.iter().filter_map(|it| it.alarm), now);
         let id = thread.id();
         state.awake -= 1;
         state.asleep.push(Sleeper { thread, alarm });

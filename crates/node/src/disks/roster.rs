@@ -16,6 +16,9 @@ use std::time::Duration;
 use hawser_broker::DiskSlot;
 use hawser_model::Instant;
 
+/// Journals that become due within this time are of one beat.
+const ONE_BEAT: Duration = Duration::from_micros(100);
+
 #[derive(Default)]
 pub struct Roster(BTreeMap<DiskSlot, Journal>);
 
@@ -88,9 +91,20 @@ impl Roster {
     }
 
     /// When the next journal that waits for its time becomes due.
-    pub fn next_due(&self, now: Instant) -> Option<Instant> {
+    fn next_due(&self, now: Instant) -> Option<Instant> {
         let waiting = self.0.values().filter(|it| it.is_waiting());
         waiting.map(|it| it.not_before).filter(|&it| it > now).min()
+    }
+
+    /// The alarm for a thread that goes to sleep beside others with these. Where disks take turns, it is for a
+    /// later beat than theirs, or the thread that wakes for one would have to wake another just to set the next.
+    pub fn alarm_beside(
+        &self,
+        alarms: impl Iterator<Item = Instant> + Clone,
+        now: Instant,
+    ) -> Option<Instant> {
+        let first = self.next_due(now).filter(|&due| alarms.clone().all(|it| due < it));
+        first.or_else(|| self.next_due(alarms.max()?.max(now) + ONE_BEAT))
     }
 
     /// How many threads must be awake, those in a journal included. One is to be free for the journals
@@ -155,6 +169,18 @@ mod tests {
         let roster = roster_of(&[50]);
         let alarms = [None, Some(at(1_000_001)), Some(at(1_000_000))];
         assert_eq!(alarms.map(|it| roster.threads_needed(SHIFT, it, at(500))), [1, 1, 0]);
+    }
+
+    #[test]
+    fn each_beat_gets_one_alarm_and_the_first_comes_first() {
+        let mut roster = roster_of(&[2000; 3]);
+        for (slot, due) in (0..).map(DiskSlot).zip([1_001_000, 1_001_001, 1_002_000]) {
+            roster.0.get_mut(&slot).unwrap().not_before = at(due);
+        }
+        let beside = |set: &[u64]| roster.alarm_beside(set.iter().map(|&it| at(it)), at(1_000_000));
+        assert_eq!([beside(&[]), beside(&[1_002_000])], [Some(at(1_001_000)); 2]);
+        assert_eq!(beside(&[1_001_000]), Some(at(1_002_000)));
+        assert_eq!(beside(&[1_001_000, 1_002_000]), None);
     }
 
     #[test]
