@@ -131,6 +131,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Tidewater whole](tidewater.md)
 - [Where the time goes in Tidewater's shape, before the speed work](tidewaters-shape-before.md)
 - [Twelve disks and many peers: shared journal threads, and rounds that follow the cores](tidewaters-shape.md)
+- [Where the time goes in Tidewater's shape, after the speed work](tidewaters-shape-after.md)
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
 - [What a sequence number proves](producer-sequences.md)

@@ -7,7 +7,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A broker whose core a neighbour takes adds 20 ms to every write that it follows](a-busy-neighbour-stretches-rounds.md)
+- [With a small `copyset_peers`, a drain gives one broker too many replicas](a-drain-with-few-peers-overfills-a-broker.md)
 - [Behind nginx, an abort makes KafkaJS lose and double records of the next transaction](abort-behind-nginx-makes-kafkajs-lose-records.md)
+- [After `elect-unclean` on a mirror's copy, the status blames the source](an-election-on-a-copy-blames-the-source.md)
 - [The device's budget misses a bound that the pacer before it kept](budget-misses-the-old-pacers-bounds.md)
 - [The chart often puts two controllers in one zone](chart-puts-two-controllers-in-one-zone.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
