@@ -3,7 +3,7 @@
 2027-01-10. Current. It measures [shared journal threads and stretched rounds](tidewaters-shape.md), [fewer peers](what-a-peer-costs.md) and [fewer bursts](bursts.md) together, as `7001bc96`.
 [The lines as printed](results/tidewaters-shape-after.md) are kept. Waits are in ms.
 
-**Twelve disks now cost about what two do, and 15 brokers take a fifth less CPU. Most targets are missed, and the fleet became dearer.**
+**Twelve disks now cost about what two do, and 15 brokers take a fifth less CPU. Most targets are missed.** The fleet had become dearer, which [a later change](#an-alarm-for-each-turn) took back.
 
 | target | old | new | |
 |---|---|---|---|
@@ -28,6 +28,20 @@
 | 150 idle brokers: cores | 2.1, 2.1, 1.9 | 2.4, 2.3, 2.2 |
 
 The old build is `885b8202`, so these also have the cost of [level 7's fixes](cost-of-level-7.md). We did not trace the idle cluster's rise, nor that of large batches.
+
+## An alarm for each turn
+
+The pool kept one alarm. The fleet's four folders take turns, so the thread that woke for one had to wake another just to set the next. In `07de5d42` a thread that goes to sleep takes the next beat that has no alarm.
+These turns had another VM, and the other rows were not run again:
+
+| | `885b8202` | `07de5d42` |
+|---|---|---|
+| The fleet: p50 | 12.4, 12.2, 12.7 | 12.2, 12.7, 12.7 |
+| p99 | 24, 27, 36 | 31, 23, 26 |
+| cores | 6.7, 6.3, 6.6 | 6.3, 6.8, 6.9 |
+| Large batches: p99; cores | 56, 56, 58; 1.6, 1.5, 1.8 | 56, 57, 56; 1.6, 1.6, 1.7 |
+
+So the fleet is as it was, within the spread, and still far from `ea781db6`'s CPU. Large batches have no beats, so their rise above may have been chance.
 
 ## The method
 

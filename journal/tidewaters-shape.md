@@ -43,7 +43,7 @@ All figures here are **single runs of 5 or 6 s** on a VM of 32 cores, whose host
 Shared threads are the only variant that costs no time, so they stay. *Earlier* buys 2 ms of the median and none of the p99, for a seventh more CPU. Longer rounds are the largest saving, so they are kept for when cores are short.
 
 **Shared threads gain nothing where a commit takes a shift or longer,** which is 1 ms with twelve peers and a quarter with five. Each disk then has its own thread, as before. The second row suggests that the pool is then dearer than threads with timers of their own,
-though the host took 0.7 of a core in it. On a real device, which all the folders shared and which was the limit, we could see no difference:
+though the host took 0.7 of a core in it. The fleet [later showed one such cost](tidewaters-shape-after.md#an-alarm-for-each-turn). On a real device, which all the folders shared and which was the limit, we could see no difference:
 
 | one device: p50; p99; cores | before | now |
 |---|---|---|
